@@ -17,7 +17,7 @@ The replica only withholds its vote. A peer that still has the stubs takes the b
 
 **Test.** `FreedIdsTest`, which showed the other content without the fix.
 
-**Cost.** Such a request is told to try again until the stubs are back. An agent that sends a freed incarnation from its first record is told so for good, once no replica has it.
+**Cost.** Such a request is told to try again until the stubs are back. An agent that sends a freed incarnation from its first record was told so for good, once no replica had it: [C1461](C1461-freed-incarnation-is-busy-for-good.md).
 A batch for an incarnation between a device's first and last walks the device's streams. Not timed.
 
 **What is left.** Stubs list only streams of changes, so a freed stream of counts or packets can still be begun again. Two nodes of an earlier release can still outvote the rule. Neither is shown by a test.

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamId;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Missing;
@@ -67,7 +68,22 @@ class FreedIdsTest {
         assertThat(cluster.explain(node, FREED).missing())
             .containsExactly(new Missing(TOR, Reason.EXPIRED));
       }
+
+      assertAWriterIsToldToStopOnceNoNodeHasIt(cluster, 2);
     }
+  }
+
+  /** C1461. An agent would otherwise send its spool for good, and no flush would end. */
+  private void assertAWriterIsToldToStopOnceNoNodeHasIt(SupervisedCluster cluster, int number) {
+    Map<StreamId, Long> spent = Map.of(new RecordId(TOR, number, 1).stream(), 1L);
+    eventually()
+        .untilAsserted(
+            () -> {
+              List.of(A, B, C).forEach(node -> cluster.streams(node).free(spent));
+              assertThat(send(cluster, A, batch(number, "first " + number, 10)))
+                  .extracting(Refusal::getWhy)
+                  .containsExactly(Refusal.Why.WHY_INVALID);
+            });
   }
 
   private static boolean holds(SupervisedCluster cluster, String node) {

@@ -16,4 +16,4 @@ To stop tracing when it is detached: packets that are still sent to it are lost,
 **Test.** `InventoryChangesTest`, from `alsoIfTheWindowBeginsOrEndsThen` on; 14 cases failed before. `alsoIfItWasTheOutsidesBefore` had this very history and expected the cut window. Its rack is now detached for a while.
 
 **Cost.** A read of `attached` for each break of 33 days, where it was each of the window. Asked by address over its removal, a dismantled rack now has an outage, or lacks its silent switch.
-A source that moves while it is unlisted is traced from its old switch until it is listed again.
+A source that moved while it was unlisted was traced from its old switch, which gave wrong answers: see [W1360](W1360-where-an-unlisted-rack-is.md).

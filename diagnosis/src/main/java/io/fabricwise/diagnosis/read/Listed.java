@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.read;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Coverage;
@@ -86,6 +87,10 @@ record Listed(StateRecord record, long from, long to) {
     }
     all.addAll(last.values());
     return all;
+  }
+
+  Range<Long> span() {
+    return Range.closedOpen(Math.min(from, to), to);
   }
 
   /** Whether it is listed at some moment of {@code [since, until]}. */

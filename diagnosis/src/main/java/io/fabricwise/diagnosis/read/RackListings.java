@@ -3,7 +3,9 @@ package io.fabricwise.diagnosis.read;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Ints;
 import io.fabricwise.diagnosis.read.Inventory.Rack;
 import io.fabricwise.diagnosis.trace.Endpoint;
@@ -159,7 +161,7 @@ final class RackListings {
     // A rack's number means nothing while it is unlisted, but its addresses are still sent to.
     return (address == null ? all : withUnlistedTimes(all, address))
         .stream()
-            .flatMap(each -> parts(each).stream())
+            .flatMap(each -> parts(each, unlistedTimes(each, all)).stream())
             .filter(rack -> address == null || rack.endpoint().addresses().overlaps(address))
             .sorted(Comparator.comparing(Rack::prefix).thenComparingLong(Rack::from))
             .toList();
@@ -174,6 +176,19 @@ final class RackListings {
         .fill(Stream.concat(earlier, inSpan.stream()).distinct().toList());
   }
 
+  /** The part of its time that no listing of the rack with this prefix accounts for. */
+  private RangeSet<Long> unlistedTimes(Listed filled, List<Listed> inSpan) {
+    RangeSet<Long> times = TreeRangeSet.create();
+    if (!inSpan.contains(filled)) {
+      times.add(filled.span());
+      Stream.concat(inSpan.stream(), byPrefix.getOrDefault(prefix(filled), List.of()).stream())
+          .filter(
+              each -> prefix(each).equals(prefix(filled)) && number(each).equals(number(filled)))
+          .forEach(each -> times.remove(each.span()));
+    }
+    return times;
+  }
+
   /** The span shows only when a listing was last recorded, and not when it began. */
   private Listed whole(Listed inSpan) {
     return byPrefix.getOrDefault(prefix(inSpan), List.of()).stream()
@@ -183,7 +198,7 @@ final class RackListings {
   }
 
   /** The addresses that it has all through the span, and those that it has for a part of it. */
-  private List<Rack> parts(Listed listed) {
+  private List<Rack> parts(Listed listed, RangeSet<Long> unlistedTimes) {
     Prefix prefix = prefix(listed);
     List<Unclear> doubts = new ArrayList<>();
     List<Listed> further = new ArrayList<>();
@@ -218,6 +233,9 @@ final class RackListings {
     Probe changing = new Probe(Relations.INVENTORY_DEVICE, Relations.ATTACHMENT, byNumber(listed));
     List<Prefix> enclosing = around(listed);
     List<StateRecord> moves = moves(listed);
+    Whereabouts unlisted =
+        new Whereabouts.Search(history, until, prefix, enclosing, moves, further)
+            .during(unlistedTimes);
     return AddressTenure.of(listed, inside(listed), writtenBy).stream()
         .filter(part -> part.from() <= until && since < part.to())
         .map(
@@ -231,10 +249,12 @@ final class RackListings {
                         List.copyOf(throughout),
                         Optional.of(new Endpoint.Changing(changing, switches, writtenBy))
                             .filter(_ -> !further.isEmpty()),
-                        moving(listed, moves)),
+                        moving(listed, moves),
+                        straying(listed, unlisted)),
                     part.from(),
                     part.to(),
                     moves,
+                    unlisted,
                     List.copyOf(doubts)))
         .toList();
   }
@@ -275,6 +295,18 @@ final class RackListings {
             new Probe(Relations.INVENTORY_DEVICE, Relations.RACK, key),
             moves.stream().skip(before).map(move -> tor(move.tuple())).toList(),
             moves.getFirst().time()));
+  }
+
+  private Optional<Endpoint.Changing> straying(Listed rack, Whereabouts unlisted) {
+    if (unlisted.stays().isEmpty()) {
+      return Optional.empty();
+    }
+    KeyFilter key = byNumber(rack).where("prefix", prefix(rack));
+    return Optional.of(
+        new Endpoint.Changing(
+            new Probe(Relations.INVENTORY_DEVICE, Whereabouts.RELATION, key),
+            unlisted.switchesFrom(since),
+            0));
   }
 
   /** Why an attachment that may be for some of these addresses cannot be followed. */

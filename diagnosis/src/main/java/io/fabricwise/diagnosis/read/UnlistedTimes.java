@@ -39,7 +39,9 @@ final class UnlistedTimes {
     for (Listed each : joined) {
       long to = takenOver(each, joined);
       // A rack that was dismantled before the span is no part of it.
-      if (since < each.to() || (since < to && stayedAttached(each, since))) {
+      if (since < each.to()
+          || (since < to && stayedAttached(each, since))
+          || joined.stream().anyMatch(next -> next.from() == to && movedTo(each, next))) {
         filled.add(new Listed(each.record(), each.from(), to));
       }
     }
@@ -58,11 +60,24 @@ final class UnlistedTimes {
 
   /** Whether its switch had the prefix all the time from a listing's end to a moment. */
   private boolean stayedAttached(Listed ended, long time) {
-    KeyFilter filter = KeyFilter.ALL.where("prefix", prefix(ended));
-    long from = Math.min(ended.to(), time);
-    Result<StateRecord> own =
-        history.read(new Read.Select(tor(ended.tuple()), Relations.ATTACHED, filter, from, time));
-    return Listed.unbroken(Listed.in(own, from, time), it -> it.tuple().key()).stream()
+    return attachedThroughout(List.of(ended), Math.min(ended.to(), time), time);
+  }
+
+  /** Whether the rack's old switch or its new one had the prefix all through a break. */
+  private boolean movedTo(Listed ended, Listed next) {
+    return ended.tuple().key().equals(next.tuple().key())
+        && attachedThroughout(List.of(ended, next), ended.to(), next.from());
+  }
+
+  private boolean attachedThroughout(List<Listed> listings, long from, long time) {
+    List<Listed> attached = new ArrayList<>();
+    for (Listed each : listings) {
+      KeyFilter filter = KeyFilter.ALL.where("prefix", prefix(each));
+      Result<StateRecord> own =
+          history.read(new Read.Select(tor(each.tuple()), Relations.ATTACHED, filter, from, time));
+      attached.addAll(Listed.in(own, from, time));
+    }
+    return Listed.unbroken(attached, _ -> true).stream()
         .anyMatch(it -> it.from() <= from && time < it.to());
   }
 }

@@ -24,13 +24,15 @@ import java.util.stream.Stream;
  * @param attachments those that it has throughout
  * @param further those that come and go, if it has ever had any
  * @param moves what takes the place of the first of the {@code attachments}, if it was ever moved
+ * @param unlisted what takes the place of them all while it is unlisted, if it ever was
  */
 public record Endpoint(
     AddressSet addresses,
     List<Prefix> enclosing,
     List<Attachment> attachments,
     Optional<Changing> further,
-    Optional<Changing> moves) {
+    Optional<Changing> moves,
+    Optional<Changing> unlisted) {
 
   /** Those that are up share the rack's packets by their weights. */
   public record Attachment(Location at, double weight) {
@@ -69,18 +71,19 @@ public record Endpoint(
   }
 
   public Stream<Changing> changing() {
-    return Stream.concat(moves.stream(), further.stream());
+    return Stream.of(moves, further, unlisted).flatMap(Optional::stream);
   }
 
   /** Its attachments at the moment of these tables. */
   List<Attachment> attachmentsIn(TableSource tables) {
-    if (moves.isEmpty() && further.isEmpty()) {
+    if (moves.isEmpty() && further.isEmpty() && unlisted.isEmpty()) {
       return attachments;
     }
+    List<Attachment> meanwhile = listedIn(unlisted, tables).toList();
     List<Attachment> all = new ArrayList<>(attachments);
     listedIn(moves, tables).forEach(own -> all.set(0, own));
     listedIn(further, tables).forEach(all::add);
-    return all.stream().distinct().toList();
+    return meanwhile.isEmpty() ? all.stream().distinct().toList() : meanwhile;
   }
 
   private Stream<Attachment> listedIn(Optional<Changing> some, TableSource tables) {

@@ -105,7 +105,7 @@ public final class Masking {
             ? lines
             : readable(cut.stream().map(Secrets::maskAlone).toList());
     Map<Integer, Outline.Line> kept =
-        byNumber(plain ? NamedElsewhere.mask(cut, lines) : Vocabulary.keep(lines));
+        byNumber(plain ? NamedElsewhere.mask(cut, lines) : Vocabulary.keep(cut, lines));
     Map<Integer, Outline.Line> whole = byNumber(written);
     List<Shown> shown = new ArrayList<>();
     for (Statement statement : dialect.read(file, commands)) {

@@ -47,7 +47,7 @@ final class NamedElsewhere {
       }
     }
     records.or(rows);
-    List<String> strict = records.isEmpty() ? marked : Vocabulary.keep(marked);
+    List<String> strict = records.isEmpty() ? marked : Vocabulary.keep(written, marked);
     return IntStream.range(0, marked.size())
         .mapToObj(i -> (records.get(i) ? strict : marked).get(i))
         .toList();

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * Masks what is marked as a secret, before any dialect sees it. Vendors put type numbers and
  * options between a keyword and its secret, so everything after the keyword goes. Secrets without
  * such a mark are left to {@link Vocabulary}.
+ *
+ * <p>A line may be taken for a part of a value by mistake. So what a line begins never depends on
+ * the lines above it. Only what it ends does.
  */
 public final class Secrets {
   public static final String MASK = "<masked>";
@@ -137,17 +140,20 @@ public final class Secrets {
     // The indent of a keyword whose value is on the lines below it, as in YAML.
     int blockIndent = Integer.MAX_VALUE;
     int valueEnd = -1;
-    boolean inSection = false;
+    // The indent of the outermost heading that names a secret. Deeper ones are inside its section.
+    int sectionIndent = Integer.MAX_VALUE;
     for (String line : lines) {
       int indent = Outline.indent(line);
       inKey |= BEGIN_KEY.matcher(line).find();
       Matcher section = SECTION.matcher(line.strip());
-      boolean wasInSection = inSection;
-      if (masked.size() > valueEnd && section.matches()) {
-        wasInSection = false;
-        inSection = namesASecret(section.group(1));
-      } else if (section.usePattern(PERHAPS_SECTION).matches()) {
-        inSection |= indent == 0 && namesASecret(section.group(1));
+      boolean isHeading = section.matches();
+      if (isHeading && masked.size() > valueEnd && indent <= sectionIndent) {
+        sectionIndent = Integer.MAX_VALUE;
+      }
+      boolean inSection = sectionIndent != Integer.MAX_VALUE;
+      if ((isHeading || (indent == 0 && section.usePattern(PERHAPS_SECTION).matches()))
+          && namesASecret(section.group(1))) {
+        sectionIndent = Math.min(sectionIndent, indent);
       }
       if (indent == line.length()) {
         masked.add(line);
@@ -156,13 +162,12 @@ public final class Secrets {
       boolean hidden =
           allSecret
               || inKey
-              || wasInSection
+              || inSection
               || indent > blockIndent
               || (masked.size() <= valueEnd && !CLOSES.matcher(line).matches())
               || (indent == blockIndent && ITEM.matcher(line.substring(indent)).lookingAt());
       int start = secretStart(line, reading);
       boolean opens = OPENS_BLOCK.matcher(line.substring(start)).matches();
-      // A line may be hidden by mistake, so it can still begin a value, though it ends none.
       if (!Outline.isComment(line.substring(indent))) {
         int column = line.startsWith("- ", indent) ? indent + 2 : indent;
         int itsBlock = goesOnBelow(line, start, reading) ? column : Integer.MAX_VALUE;

@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.Resources;
@@ -77,11 +78,39 @@ final class Vocabulary {
   private static final Pattern OPENS_TEXT =
       Pattern.compile("[:=] ?([&!]\\S*+ )*+[|>][-+\\d]{0,2}( #.*)?$");
 
+  /** Where a line stands. Each keeps less of it than the one before. */
+  private enum Place {
+    KNOWN,
+    UNKNOWN,
+    ARGUMENT
+  }
+
   private Vocabulary() {}
 
-  /** The same number of lines, with the same indents. Comments become blank. */
-  static List<String> keep(List<String> lines) {
-    List<String> kept = new ArrayList<>(Collections.nCopies(lines.size(), ""));
+  /**
+   * The same number of lines, with the same indents. Comments become blank.
+   *
+   * @param marked the written lines, after {@link Secrets#mask}
+   */
+  static List<String> keep(List<String> written, List<String> marked) {
+    // A line that was masked whole may have been a heading, so the file is also read with it.
+    List<String> restored =
+        IntStream.range(0, marked.size())
+            .mapToObj(i -> (marked.get(i).strip().equals(MASK) ? written : marked).get(i))
+            .toList();
+    List<Place> asMarked = places(marked);
+    List<Place> asRestored = restored.equals(marked) ? asMarked : places(restored);
+    List<String> kept = new ArrayList<>(Collections.nCopies(marked.size(), ""));
+    for (Outline.Line line : Outline.of(marked)) {
+      int i = line.number() - 1;
+      String indent = marked.get(i).substring(0, Outline.indent(marked.get(i)));
+      kept.set(i, indent + keep(line.text(), Comparators.max(asMarked.get(i), asRestored.get(i))));
+    }
+    return kept;
+  }
+
+  private static List<Place> places(List<String> lines) {
+    List<Place> places = new ArrayList<>(Collections.nCopies(lines.size(), Place.KNOWN));
     boolean continued = false;
     // The brackets that are open in a block with an unknown heading, which needs no indent.
     int unknownDepth = 0;
@@ -94,7 +123,8 @@ final class Vocabulary {
             .map(tag -> tag.group(2))
             .collect(Collectors.toSet());
     LoadingCache<String, Boolean> isKnown =
-        CacheBuilder.newBuilder().build(CacheLoader.from(text -> !keep(text, true).contains(MASK)));
+        CacheBuilder.newBuilder()
+            .build(CacheLoader.from(text -> !keep(text, Place.KNOWN).contains(MASK)));
     for (Outline.Line line : Outline.of(nested(lines))) {
       String whole = lines.get(line.number() - 1);
       boolean isArgument = continued || line.within().stream().anyMatch(OPENS_TEXT.asPredicate());
@@ -103,8 +133,9 @@ final class Vocabulary {
               && openTags.isEmpty()
               && !TABLE_ROW.matcher(whole).matches()
               && line.within().stream().allMatch(isKnown::getUnchecked);
-      String text = isArgument ? addressesOf(line.text()) : keep(line.text(), inKnownPlace);
-      if (unknownDepth > 0 || (line.text().endsWith("{") && text.contains(MASK))) {
+      Place place = isArgument ? Place.ARGUMENT : inKnownPlace ? Place.KNOWN : Place.UNKNOWN;
+      if (unknownDepth > 0
+          || (line.text().endsWith("{") && keep(line.text(), place).contains(MASK))) {
         unknownDepth = Math.max(0, unknownDepth + LongValue.depth(line.text()));
       }
       for (MatchResult tag : TAG.matcher(line.text()).results().toList()) {
@@ -115,10 +146,10 @@ final class Vocabulary {
           openTags.add(tag.group(2));
         }
       }
-      kept.set(line.number() - 1, whole.substring(0, Outline.indent(whole)) + text);
+      places.set(line.number() - 1, place);
       continued = line.text().endsWith("\\");
     }
-    return kept;
+    return places;
   }
 
   /** Indents what stands under a heading without an indent: a section's lines, a list's items. */
@@ -128,7 +159,8 @@ final class Vocabulary {
     for (String line : lines) {
       String text = line.strip();
       if (Secrets.SECTION.matcher(text).matches()
-          || (Secrets.PERHAPS_SECTION.matcher(line).matches() && keep(text, true).contains(MASK))) {
+          || (Secrets.PERHAPS_SECTION.matcher(line).matches()
+              && keep(text, Place.KNOWN).contains(MASK))) {
         inSection = " ";
         nested.add(text);
       } else {
@@ -139,7 +171,10 @@ final class Vocabulary {
     return nested;
   }
 
-  private static String keep(String text, boolean inKnownPlace) {
+  private static String keep(String text, Place place) {
+    if (place == Place.ARGUMENT) {
+      return addressesOf(text);
+    }
     List<String> words = WORDS.splitToList(text);
     String previous = "";
     boolean isLabel = false;
@@ -151,7 +186,7 @@ final class Vocabulary {
         boolean inCommand = IN_A_COMMAND.matcher(text).region(end, start).matches();
         boolean assigned = ASSIGNED.matcher(text).region(end, start).matches();
         boolean introduced =
-            inKnownPlace
+            place == Place.KNOWN
                 && (SETTINGS.contains(previous) ? inCommand || assigned : inCommand && !isLabel);
         if (!isPlain(introduced ? previous : "", part)) {
           return count == 0

@@ -60,6 +60,8 @@ class MaskingTest {
         "[logins]\nswitch = %s",
         "[logins]\nswitch %s",
         "[logins] ; lab\n  mtu 1500\n  enable %s",
+        "ssl.key.file=\n[logins]\nswitch %s",
+        "password=\nlogins {\nswitch %s\n}",
         "logins\n  switch %s",
         "logins:\n- switch %s",
         "logins:\n- name: a\n  hostname: %s",
@@ -264,6 +266,8 @@ class MaskingTest {
         "password=\n[tokens]\nci = hunter2\n[site]",
         "server:\n  ssl.key.file:\npassword: |\n  hunter2",
         "db:\n  password:\ntokens:\n  ci: hunter2",
+        "[app]\n  ssl.key.file=\n\n  [[passwords]]\n  alice = hunter2\n[site]",
+        "[app]\n  password=\n  [[tokens]]\n  ci = hunter2\n  [[site]]",
         "key.a=\n<password>\nhunter2\n</password>",
         "key.a=it's\n[passwords]\nbob = it's\nalice = hunter2\n[site]"
       })

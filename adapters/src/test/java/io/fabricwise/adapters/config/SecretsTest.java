@@ -56,6 +56,7 @@ class SecretsTest {
         "tokens_prod:\n  leaf: hunter2",
         "[api_keys.staging]\ndev = hunter2\n[hosts]",
         "  [secrets \"lab\"]\n  dev = hunter2\n[hosts]",
+        "[passwords]\n  [[prod]]\n  dev = hunter2\n[hosts]",
         "[ passwords ]\ndev = hunter2\n[ hosts ]",
         "[passwords (old)]\ndev = hunter2\n[hosts]",
         "[3rd-party-secrets]\ndev = hunter2\n[hosts]",

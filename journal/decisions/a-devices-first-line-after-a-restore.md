@@ -11,6 +11,8 @@
 | Always leave it out | Not tried. A writer that sends nothing else would never be told, and `BackupTest` demands that it is |
 | **Leave it out, but refuse it at the head of a request** | Chosen. Neither outcome shuts out a record |
 
+The nodes remember which streams they have left out, and leave out their later lines too. At first only the request did: [C1370](../bugs/C1370-feed-stopped-at-a-left-out-devices-next-line.md).
+
 A line with `after_seq` is not left out, since the voters refuse it as a hole. Nor is an export's `"without": "counts"`, which no writer keeps and which the copy needs.
 
 **Cost.** A line that is left out counts as acknowledged, as a freed incarnation's do, since writers compare that number with what they sent. A device with no record is unknown until its first, and then begins there and not at its first line. If that is of a later incarnation than 1, it has a gap before it. `record` needs one more request for a part that begins with such a line.

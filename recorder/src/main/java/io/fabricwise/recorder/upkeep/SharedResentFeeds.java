@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps them in a file, on every node that is up. A backup bounds their number. */
+/** Keeps them in a file, on every node that is up. There is at most one for each incarnation. */
 final class SharedResentFeeds implements ResentFeeds {
   private static final Logger LOG = LoggerFactory.getLogger(SharedResentFeeds.class);
 

@@ -163,6 +163,33 @@ class ResentFeedTest {
     }
   }
 
+  /** C1370. What is left out vouches for nothing, so lost records still go in. */
+  @Test
+  void aDeviceThatWasLeftOutStopsNoLaterRequestUntilItHasARecord() throws Exception {
+    String latest = recordAlone("app", 1);
+    try (var cluster = new SupervisedCluster(restoredWith(latest))) {
+      long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
+      String kept = progress("idle", lost + 2);
+      String live = progress("idle", Times.of(Instant.now()));
+      cluster.record(NODE, latest + kept + live);
+      cluster.stopAll();
+      cluster.startAll();
+
+      for (String request : List.of(latest + live + latest, live + latest, live, kept)) {
+        assertThat(SupervisedCluster.insist(cluster.ask(NODE), request.getBytes(UTF_8)))
+            .isEqualTo(new Recorded(request.lines().count(), null));
+      }
+      byte[] named = live.replace("}", ",\"after_seq\":1}").getBytes(UTF_8);
+      assertThat(SupervisedCluster.insist(cluster.ask(NODE), named).refusal()).isNotNull();
+      cluster.record(NODE, restated("idle", 1, lost));
+      for (String bare : List.of(kept, live)) {
+        assertThat(SupervisedCluster.insist(cluster.ask(NODE), bare.getBytes(UTF_8)).refusal())
+            .isNotNull();
+      }
+      cluster.record(NODE, restated("idle", 2, lost + 1) + live);
+    }
+  }
+
   /** L1238. */
   @Test
   void aLineKeptSinceAnEarlierRestoreIsNoLoadedHistory() throws Exception {

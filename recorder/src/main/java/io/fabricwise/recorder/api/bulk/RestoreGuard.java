@@ -47,13 +47,11 @@ final class RestoreGuard {
 
   private final Set<String> anchoredDevices = new HashSet<>();
 
-  /** The line at which each stream of this request repeats the backup's end. */
+  /** The line at which each stream of this request repeats the backup's end, or is left out. */
   private final Map<StreamId, Long> resentAt = new HashMap<>();
 
   /** Each stream's first record in this request, as far as that has been read. */
   private final Map<StreamId, Expected> firstRecords = new HashMap<>();
-
-  private final Set<StreamId> leftOut = new HashSet<>();
 
   /** The number of the request's first line that is not blank. */
   private long firstLine = Long.MAX_VALUE;
@@ -110,10 +108,7 @@ final class RestoreGuard {
     }
     // A resend may be only half done, and this line come from a writer that has carried on.
     if (time >= handover(origin)) {
-      Verdict verdict = unlessPastTheRestore(origin, stream);
-      return verdict == Verdict.REFUSED && leftOut.contains(stream) && isBare(mark)
-          ? Verdict.LEFT_OUT
-          : verdict;
+      return unlessPastTheRestore(origin, stream, mark);
     }
     if (origin.lengthOf(stream) < 0 && held == null) {
       ClusterHistory.Extent extent = history.extent(stream.device());
@@ -148,17 +143,34 @@ final class RestoreGuard {
                 && time < origin.firstTakenAt()
                 && isResent(origin, stream.device()));
     if (!isPlaced) {
-      if (line == firstLine
-          || device.lives().stream().anyMatch(life -> life.incarnation() < stream.incarnation())) {
+      if (staysLeftOut(origin, stream, mark, device)) {
+        return Verdict.LEFT_OUT;
+      }
+      if (line == firstLine || hasBegunBy(stream, device)) {
         return Verdict.REFUSED;
       }
       if (isBare(mark)) {
-        leftOut.add(stream);
+        resentAt.put(stream, line);
         return Verdict.LEFT_OUT;
       }
     }
     anchor(stream);
     return Verdict.PASSES;
+  }
+
+  /**
+   * A line that was left out is acknowledged, so its writer goes on as from one that was saved. The
+   * lines that follow it are left out too, in whichever request and of whatever date.
+   */
+  private boolean staysLeftOut(Origin origin, StreamId stream, Line.Mark mark, Coverage device) {
+    return isBare(mark)
+        && origin.lengthOf(stream) < 0
+        && !hasBegunBy(stream, device)
+        && (resentAt.containsKey(stream) || resent.contains(stream));
+  }
+
+  private static boolean hasBegunBy(StreamId stream, Coverage device) {
+    return device.lives().stream().anyMatch(life -> life.incarnation() <= stream.incarnation());
   }
 
   /** The voters check a seq that a line names, and no writer keeps a line of an export. */
@@ -223,13 +235,19 @@ final class RestoreGuard {
     return Math.max(origin.restoredAt(), resent.firstStart());
   }
 
-  private Verdict unlessPastTheRestore(Origin origin, StreamId stream) {
+  private Verdict unlessPastTheRestore(Origin origin, StreamId stream, Line.Mark mark) {
     if (pastTheRestore(origin, stream, atHand(stream)) == Verdict.PASSES) {
       return Verdict.PASSES;
     }
     ClusterHistory.Extent extent = history.extent(stream.device());
     Verdict verdict = pastTheRestore(origin, stream, extent.coverage());
-    return verdict == Verdict.REFUSED && !extent.certain() ? Verdict.PUT_OFF : verdict;
+    if (verdict != Verdict.REFUSED) {
+      return verdict;
+    }
+    if (!extent.certain()) {
+      return Verdict.PUT_OFF;
+    }
+    return staysLeftOut(origin, stream, mark, extent.coverage()) ? Verdict.LEFT_OUT : verdict;
   }
 
   private Verdict pastTheRestore(Origin origin, StreamId stream, Coverage coverage) {

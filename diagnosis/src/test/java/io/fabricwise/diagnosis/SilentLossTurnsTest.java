@@ -1,12 +1,15 @@
 package io.fabricwise.diagnosis;
 
 import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.model.StreamKind.COUNTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.history.History;
 import io.fabricwise.model.answer.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,31 @@ class SilentLossTurnsTest {
     assertThat(answer.context().earlier())
         .extracting(Loss::at, Loss::began, Loss::ended)
         .containsExactly(tuple(List.of("tor-2"), instant(10), instant(80)));
+  }
+
+  /** W1504 and W1505. Both lose packets from 10, and tor-2 is mended at 40. */
+  private Answer withAGapInTheCountsOf(String device, int from) {
+    send(0, 10, 0, 0);
+    send(10, 40, 1_000, 2_000);
+    send(40, 120, 1_000, 0);
+    History history = Withheld.gap(fabric.through(300), device, COUNTS, from, from + 2);
+    return new Diagnoser().why(history, WHY.during(instant(1), instant(110)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tor-0", "tor-2"})
+  void aGapWhileBothLosePacketsChangesNeitherPlaceNorBeginning(String device) {
+    assertThat(withAGapInTheCountsOf(device, 20).loss())
+        .extracting(Loss::at, Loss::share, Loss::began)
+        .containsExactly(List.of("tor-0"), 0.2, instant(10));
+  }
+
+  @Test
+  void oneAfterASwitchWasMendedIsNamed() {
+    Answer answer = withAGapInTheCountsOf("tor-2", 60);
+
+    assertThat(answer.loss().at()).containsExactly("tor-0");
+    assertThat(answer.missing()).map(Missing::device).containsExactly("tor-2");
   }
 
   @Test

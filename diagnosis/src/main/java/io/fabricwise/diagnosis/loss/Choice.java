@@ -128,6 +128,10 @@ record Choice(
                       !charged.overlaps(it.headerClass().headers())
                           && wasThereAlready(it, group, moment));
       Known<Use> use = outages.use(group, displaces ? Outage.headers(group) : charged);
+      if (use.value() == Use.UNUSED) {
+        // Its clients may have given up in an earlier outage.
+        use = outages.doubtedUse(group).orElse(use);
+      }
       // What is withheld might have shown whose the drops on a shared counter are.
       boolean shared =
           lost.stream().allMatch(Branch::isBlocked)

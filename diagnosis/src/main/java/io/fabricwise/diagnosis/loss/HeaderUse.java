@@ -10,6 +10,7 @@ import io.fabricwise.diagnosis.timeline.HeaderClass;
 import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.timeline.Timeline;
 import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.forwarding.AddressSet;
@@ -21,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -70,9 +73,25 @@ final class HeaderUse {
       return Known.fully(Use.UNKNOWN);
     }
     Known<Use> counted = counted(own, some.headers());
-    return counted.equals(Known.fully(Use.UNKNOWN)) && own.stream().allMatch(this::brokeNothing)
-        ? Known.fully(Use.UNUSED)
-        : counted;
+    boolean unused =
+        counted.lacks().isEmpty()
+            ? counted.value() == Use.UNKNOWN && own.stream().allMatch(this::brokeNothing)
+            : routineEntriesDroppedNone(own);
+    return unused ? Known.fully(Use.UNUSED) : counted;
+  }
+
+  /**
+   * A routine entry is judged by what it dropped itself. What a wider fault may have dropped of the
+   * same headers is no more held against it than what was delivered before it came.
+   */
+  private boolean routineEntriesDroppedNone(List<Outage> own) {
+    HeaderClass some = own.getFirst().headerClass();
+    Set<Site> sites =
+        routineBlocks(some).stream()
+            .flatMap(List::stream)
+            .map(Branch::site)
+            .collect(Collectors.toSet());
+    return counted(own, some.headers(), sites::contains).value() == Use.UNUSED;
   }
 
   /**
@@ -108,20 +127,28 @@ final class HeaderUse {
     return whileBlocked(outage).value() == Use.UNUSED;
   }
 
-  /** Unknown unless entries took all its class's packets. */
+  /** Unknown unless entries took all its class's packets, at its beginning or at its end. */
   Known<Use> whileBlocked(Outage outage) {
-    long moment = lastMoment(outage);
+    HeaderClass some = outage.headerClass();
     return !scope.namesPort()
-            && outage.headerClass().isAllLost(moment, moment)
-            && lostIn(outage).allMatch(Branch::isBlocked)
-        ? counted(List.of(outage), outage.headerClass().headers())
+            && (isAllBlocked(some, outage.from()) || isAllBlocked(some, lastMoment(outage)))
+        ? counted(List.of(outage), some.headers())
         : Known.fully(Use.UNKNOWN);
+  }
+
+  private static boolean isAllBlocked(HeaderClass some, long time) {
+    return some.isAllLost(time, time)
+        && Outages.lost(some, time).stream().allMatch(Branch::isBlocked);
   }
 
   /** What the counts show of some headers, while they were lost in these outages. */
   Known<Use> counted(List<Outage> outages, HeaderSet headers) {
+    return counted(outages, headers, _ -> true);
+  }
+
+  private Known<Use> counted(List<Outage> outages, HeaderSet headers, Predicate<Site> at) {
     long from = outages.stream().mapToLong(Outage::earliest).min().orElseThrow();
-    return traffic().use(headers, from, Collections.max(outages, Outage.BY_END).to());
+    return traffic().use(headers, at, from, Collections.max(outages, Outage.BY_END).to());
   }
 
   private long lastMoment(Outage outage) {
@@ -149,12 +176,18 @@ final class HeaderUse {
               .map(
                   segment ->
                       Outages.lost(some, segment.from()).stream()
-                          .filter(it -> isRoutine(it, some, segment.from()))
+                          .filter(it -> isRoutineDuring(it, some, segment.from(), segment.to()))
                           .toList())
               .filter(blocks -> !blocks.isEmpty())
               .map(blocks -> Spell.without(others, blocks))
               .toList();
         });
+  }
+
+  /** A filter that came while its switch lost everything shows what it spares only afterwards. */
+  private boolean isRoutineDuring(Branch branch, HeaderClass some, long from, long to) {
+    return isRoutine(branch, some, from)
+        || isSelective(branch, some.timeline(), Math.clamp(until, from, to - 1));
   }
 
   private boolean isRoutine(Branch branch, HeaderClass some, long time) {

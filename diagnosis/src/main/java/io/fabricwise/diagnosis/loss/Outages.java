@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -183,6 +184,12 @@ public final class Outages {
     return headerUse.counted(outages, headers);
   }
 
+  /** What leaves open whether the classes of some outages are in use, over all their outages. */
+  Optional<Known<Use>> doubtedUse(List<Outage> some) {
+    List<Lack> lacks = some.stream().flatMap(it -> use(it.headerClass()).lacks().stream()).toList();
+    return lacks.isEmpty() ? Optional.empty() : Optional.of(new Known<>(Use.UNKNOWN, lacks));
+  }
+
   /** Whether the counts show that it did. */
   boolean lostPackets(Outage outage) {
     return use(List.of(outage), outage.headerClass().headers()).value() == Use.IN_USE;
@@ -221,11 +228,18 @@ public final class Outages {
    * @param lost the outages that are to end
    */
   Harmless harmless(List<Outage> lost, List<Outage> supposed) {
+    // A route that blocked some addresses from the start is routine only until they are reached.
+    Set<Site> lifted =
+        shutting(faults.stream().filter(Outage::onceWorked)).stream()
+            .filter(it -> !it.isFiltered())
+            .map(Branch::site)
+            .collect(Collectors.toSet());
     List<Branch> idle =
         Streams.concat(unused.stream(), supposed.stream(), unusedBefore.get().stream())
             .map(Outage::headerClass)
             .distinct()
             .flatMap(some -> headerUse.routineBlocks(some).stream().flatMap(List::stream))
+            .filter(it -> !lifted.contains(it.site()))
             .toList();
     // That a class is in use does not say on which of its ports.
     List<Branch> used =

@@ -131,14 +131,14 @@ final class SilentPlaces {
         .sum();
   }
 
-  /** A run's intervals from the first to the last in which one switch lost packets. */
+  /** A run's intervals from the first to the last in which one switch is seen to lose some. */
   List<Interval> lossyAt(String place, List<Interval> run) {
     Transit transit = sum(List.of(place), run).getFirst();
     int[] lossy =
         IntStream.range(0, run.size())
             .filter(i -> LossRuns.isSuspect(transit.vanishedIn(run.get(i)), run.get(i).sent))
             .toArray();
-    return lossy.length == 0 || !transit.whole
+    return lossy.length == 0
         ? List.of()
         : run.subList(lossy[0], lossy[lossy.length - 1] + 1);
   }
@@ -146,7 +146,7 @@ final class SilentPlaces {
   /** Whether enough went through a switch in some intervals for its loss in others to show. */
   boolean wasTested(String place, List<Interval> lossy, List<Interval> quiet) {
     Transit then = sum(List.of(place), lossy).getFirst();
-    return (double) received(List.of(place), quiet).orElse(0) * then.vanished
+    return (double) receivedAtLeast(List.of(place), quiet) * then.vanished
         >= LossRuns.BREAK_PACKETS * Math.max(1, then.received);
   }
 

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import io.fabricwise.diagnosis.read.Known;
+import io.fabricwise.diagnosis.read.Lack;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -22,14 +24,18 @@ final class Turns {
     this.shortfall = shortfall;
   }
 
-  /** The runs, with the last cut up by the switches that lost its packets. */
-  List<Run> split(List<Run> found) {
+  /**
+   * The runs, with the last cut up by the switches that lost its packets. A cut lacks what is
+   * unknown of a switch's counts where it takes that switch to have lost none.
+   */
+  Known<List<Run>> split(List<Run> found) {
+    List<Lack> lacks = new ArrayList<>();
     List<Run> runs = new ArrayList<>(found);
     while (!runs.isEmpty()) {
       Run last = runs.getLast();
       List<Run> parts =
           last.places.stream()
-              .map(place -> split(last, place))
+              .map(place -> split(last, place, lacks))
               .filter(both -> !both.isEmpty())
               .findFirst()
               .orElse(null);
@@ -39,11 +45,11 @@ final class Turns {
       runs.removeLast();
       runs.addAll(parts);
     }
-    return runs;
+    return new Known<>(runs, lacks);
   }
 
   /** Two runs, of which the second is shorter than this one; or none. */
-  private List<Run> split(Run run, String place) {
+  private List<Run> split(Run run, String place, List<Lack> lacks) {
     List<Interval> all = SilentPlaces.latest(run.intervals);
     List<Interval> own = silent.lossyAt(place, all);
     if (own.isEmpty()) {
@@ -52,11 +58,14 @@ final class Turns {
     List<Interval> after = all.subList(all.indexOf(own.getLast()) + 1, all.size());
     List<String> others = othersIn(after, place, own);
     if (!others.isEmpty()) {
-      long began =
+      int start =
           others.stream()
               .flatMap(other -> silent.lossyAt(other, all).stream().limit(1))
-              .mapToLong(first -> first.equals(all.getFirst()) ? run.began() : first.from)
-              .reduce(after.getFirst().from, Math::min);
+              .mapToInt(all::indexOf)
+              .reduce(all.size() - after.size(), Math::min);
+      long began = start == 0 ? run.began() : all.get(start).from;
+      lacks.addAll(unknown(List.of(place), after));
+      lacks.addAll(unknown(others, all.subList(0, start)));
       long first = own.getFirst().equals(all.getFirst()) ? run.began() : own.getFirst().from;
       return List.of(
           new Run(own, first, true, List.of(place)), new Run(after, began, run.isOver(), others));
@@ -66,13 +75,20 @@ final class Turns {
     if (others.isEmpty()) {
       return List.of();
     }
+    lacks.addAll(unknown(List.of(place), before));
     List<Interval> rest = all.subList(before.size(), all.size());
     return List.of(
         new Run(before, run.began(), true, others),
         new Run(rest, rest.getFirst().from, run.isOver(), silent.of(rest, shortfall::lost)));
   }
 
-  /** The places of the loss in some intervals, if a switch is known to have had no part in it. */
+  private List<Lack> unknown(List<String> places, List<Interval> quiet) {
+    return silent.received(places, quiet).isPresent()
+        ? List.of()
+        : silent.lacksOfReceived(places, quiet);
+  }
+
+  /** The places of the loss in some intervals, if a switch's counts show no part in it. */
   private List<String> othersIn(List<Interval> intervals, String place, List<Interval> lossy) {
     List<String> places =
         shortfall.lost(intervals) >= LossRuns.BREAK_PACKETS

@@ -1,0 +1,140 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
+import static io.fabricwise.model.answer.CauseRelation.SINGLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Header;
+import io.fabricwise.model.packet.Outcome;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A deny that drops nothing, beside other faults. */
+class IdleDenyBesideFaultsTest extends FilterCase {
+  private static final String PROGRAM =
+      """
+      relation deny(name: text | on: text, port: int).
+      relation hole(name: text | on: text, dst: prefix).
+      place: acl(@S, N, 900, 0.0.0.0/0, 10.0.2.0/24, P, "deny") :- deny(@"config", N, S, P).
+      dig: route(@S, "pinned", D, N, "discard", "") :- hole(@"config", N, S, D).
+      """;
+
+  private final RuleApp app = new RuleApp(fabric, PROGRAM);
+
+  IdleDenyBesideFaultsTest() {
+    super(new TinyFabric(0));
+  }
+
+  private static Tuple deny(String on, int port) {
+    return Tuple.of("deny", Map.of("name", "port-" + port), Map.of("on", on, "port", port));
+  }
+
+  private static Tuple hole(String on, Prefix dst) {
+    return Tuple.of("hole", Map.of("name", "hole@" + on), Map.of("on", on, "dst", dst));
+  }
+
+  private void discardAll(String device, int from, int to) {
+    for (int second = from; second < to; second++) {
+      fabric.traffic(second, 1_000, 0);
+      fabric.count(device, second, Outcome.DISCARD, 1_000);
+    }
+  }
+
+  /** W1500. The deny comes during the outage or after it. */
+  @ParameterizedTest
+  @CsvSource({"tor-0, 30", "tor-2, 30", "tor-0, 60", "tor-2, 60"})
+  void itDoesNotDisplaceAnOutageThatIsOver(String on, int at) {
+    Tuple hole = hole("tor-0", rack(2));
+    RecordId guilty = app.put(10, hole);
+    if (at < 50) {
+      app.put(at, deny(on, 23));
+    }
+    app.remove(50, hole);
+    if (at > 50) {
+      app.put(at, deny(on, 23));
+    }
+    drop(on, 0, 10, 0);
+    discardAll("tor-0", 10, 50);
+    drop(on, 50, 105, 0);
+
+    Answer answer = whySince(5);
+
+    assertConfirmed(answer, SINGLE, guilty);
+    assertThat(answer.loss().ended()).isEqualTo(instant(50));
+  }
+
+  /** W1501. */
+  @Test
+  void itIsNoSecondCauseOfOneThatGoesOn() {
+    RecordId guilty = app.put(10, hole("tor-2", rack(2)));
+    app.put(60, deny("tor-0", 23));
+    drop("tor-0", 0, 10, 0);
+    discardAll("tor-2", 10, 105);
+
+    Answer answer = whySince(5);
+
+    assertConfirmed(answer, SINGLE, guilty);
+    assertThat(answer.loss().symptom()).isEqualTo(Outcome.DISCARD);
+  }
+
+  /** W1500. The earlier drops may have been its own, from clients that have given up. */
+  @Test
+  void oneThatSharedAnothersDropsAndIsPutBackIsInDoubt() {
+    app.put(10, deny("tor-2", 23));
+    app.put(10, deny("tor-2", 443));
+    app.remove(30, deny("tor-2", 23));
+    app.remove(30, deny("tor-2", 443));
+    app.put(60, deny("tor-2", 23));
+    drop("tor-2", 0, 10, 0);
+    drop("tor-2", 10, 30, 500);
+    drop("tor-2", 30, 105, 0);
+
+    assertThat(whySince(5).missing()).contains(new Missing("tor-2", Reason.UNRECORDED));
+  }
+
+  /** W1506. The later fault takes the idle host's way before the entry does. */
+  @Test
+  void anIdleDiscardNeitherDatesNorTriggersALaterLinkFailure() {
+    app.put(10, hole("tor-2", rack(2).host(200)));
+    RecordId failure = fabric.at(30).link(Op.INSERT, "tor-0", "agg-0-1");
+    drop("tor-0", 0, 30, 0);
+    for (int second = 30; second < 105; second++) {
+      fabric.traffic(second, 1_000, 500);
+      fabric.count("tor-0", second, Outcome.DEAD_NEXT_HOP, 500);
+    }
+
+    Answer answer = whySince(5);
+
+    assertThat(answer.trigger().vertex()).isEqualTo(failure);
+    assertThat(answer.loss().began()).isEqualTo(instant(30));
+  }
+
+  /** W1503. */
+  @ParameterizedTest
+  @CsvSource({"tor-0, 5", "tor-2, 5", "tor-0, 50", "tor-2, 50"})
+  void itDoesNotExcuseADiscardThatIsPutBack(String on, int since) {
+    Tuple half = hole("tor-2", Prefix.parse("10.0.2.128/25"));
+    app.put(0, half);
+    app.remove(10, half);
+    app.put(15, deny(on, 23));
+    RecordId whole = app.put(20, hole("tor-0", rack(2)));
+    RecordId again = app.put(30, half);
+    drop(on, 0, 20, 0);
+    discardAll("tor-0", 20, 105);
+    Header upper = new Header(rack(0).host(1), rack(2).host(200), 6, 999, 443);
+    record("tor-0", upper, Outcome.DISCARD, 20, 105);
+
+    assertConfirmed(whySince(since), EACH_SUFFICIENT, whole, again);
+  }
+}

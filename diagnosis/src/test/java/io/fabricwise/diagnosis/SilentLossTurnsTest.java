@@ -9,8 +9,8 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
-import io.fabricwise.model.history.History;
 import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.history.History;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,12 +73,13 @@ class SilentLossTurnsTest {
     return new Diagnoser().why(history, WHY.during(instant(1), instant(110)));
   }
 
+  /** Both are ends of the pair, so the loss may have paused in the gap. */
   @ParameterizedTest
   @ValueSource(strings = {"tor-0", "tor-2"})
-  void aGapWhileBothLosePacketsChangesNeitherPlaceNorBeginning(String device) {
+  void aGapWhileBothLosePacketsNeitherPlacesNorDatesTheLoss(String device) {
     assertThat(withAGapInTheCountsOf(device, 20).loss())
         .extracting(Loss::at, Loss::share, Loss::began)
-        .containsExactly(List.of("tor-0"), 0.2, instant(10));
+        .containsExactly(List.of("tor-0"), 0.2, null);
   }
 
   @Test

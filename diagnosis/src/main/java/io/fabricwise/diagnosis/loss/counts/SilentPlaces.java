@@ -138,9 +138,7 @@ final class SilentPlaces {
         IntStream.range(0, run.size())
             .filter(i -> LossRuns.isSuspect(transit.vanishedIn(run.get(i)), run.get(i).sent))
             .toArray();
-    return lossy.length == 0
-        ? List.of()
-        : run.subList(lossy[0], lossy[lossy.length - 1] + 1);
+    return lossy.length == 0 ? List.of() : run.subList(lossy[0], lossy[lossy.length - 1] + 1);
   }
 
   /** Whether enough went through a switch in some intervals for its loss in others to show. */

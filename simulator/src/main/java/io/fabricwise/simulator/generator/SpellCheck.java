@@ -264,20 +264,27 @@ final class SpellCheck {
     do {
       changes.add(timeline.steady(at).from());
       at = Math.nextDown(changes.getLast());
-    } while (at > Seconds.INITIAL && shares(at, own, headers).equals(shares(moment, own, headers)));
+    } while (at > Seconds.INITIAL
+        && areAlike(shares(at, own, headers), shares(moment, own, headers)));
     return changes;
   }
 
   /** Other headers that were lost at the same place had an outage of their own. */
-  private Map<Leak.Site, Map<Walk.Headers, Double>> shares(
+  private Map<List<Object>, Double> shares(
       double moment, Predicate<Leak> among, Set<Walk.Headers> headers) {
     return timeline.lostAt(moment, among).stream()
         .filter(way -> headers.contains(way.headers()))
         .collect(
             Collectors.groupingBy(
-                Leak.Site::of,
-                Collectors.groupingBy(
-                    Way::headers, Collectors.collectingAndThen(Collectors.toList(), Way::share))));
+                way -> List.of(Leak.Site.of(way), way.headers()),
+                Collectors.summingDouble(way -> way.share())));
+  }
+
+  /** Rounded sums will not do: one share that is added up in two ways may round up and down. */
+  private static boolean areAlike(Map<List<Object>, Double> one, Map<List<Object>, Double> other) {
+    return one.keySet().equals(other.keySet())
+        && one.entrySet().stream()
+            .allMatch(it -> Math.abs(it.getValue() - other.getOrDefault(it.getKey(), 0.0)) < 1e-9);
   }
 
   private static boolean takes(Way way, Drop drop) {

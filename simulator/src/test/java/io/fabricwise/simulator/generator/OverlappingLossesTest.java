@@ -23,6 +23,11 @@ class OverlappingLossesTest {
   }
 
   @Test
+  void butNotWhenTheSameShareTakesOtherWaysToIt() {
+    assertThat(judged(27040110, 4.565655).getLast().loss().share()).isEqualTo(139 / 300.0);
+  }
+
+  @Test
   void aCauseIsNotTakenForTheTriggerIfAnOlderChangeArrivedAfterIt() {
     assertThat(judged(27030050, 11.331)).hasSize(2);
   }

@@ -1,0 +1,124 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.CauseRelation;
+import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.packet.Outcome;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A line makes a route that discards. Someone deletes the route, and nothing records why. */
+class RepairByDeleteAndAddTest extends CauseCase {
+  private static final Tuple GOOD = route("main", rack(2), "group", "to-2");
+  private static final Tuple BAD = route("main", rack(2), "discard", "");
+  private static final String AGG = "agg-0-0";
+
+  private RecordId save(double second, String text) {
+    return fabric
+        .at(second)
+        .insert(
+            "config",
+            Tuple.of("text", Map.of("line", 7), Map.of("text", text)),
+            new Source.Line("net.conf", 7, "r" + second, "ops", text));
+  }
+
+  private RecordId spoil(String... switches) {
+    RecordId sound = save(1, "forward");
+    List.of(switches).forEach(it -> fabric.derive(it, GOOD, sound));
+    RecordId line = save(10, "drop");
+    List.of(switches).forEach(it -> fabric.at(10.5).derive(it, BAD, line));
+    return line;
+  }
+
+  private void delete(double second, String device, Tuple entry) {
+    fabric.at(second).add(device, Op.DELETE, entry, null);
+  }
+
+  private static void assertBlames(Answer answer, RecordId line, RecordId repair, double ended) {
+    assertComplete(answer, CauseRelation.SINGLE, line);
+    assertThat(answer.loss().symptom()).isEqualTo(Outcome.DISCARD);
+    assertThat(answer.loss().began()).isEqualTo(instant(10.5));
+    assertThat(answer.loss().ended()).isEqualTo(instant(ended));
+    assertThat(answer.context().repair().vertex()).isEqualTo(repair);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 15, 20.5, 21.5})
+  void theLineIsBlamedIfItsRepairAddsTheRouteAgain(double since) {
+    RecordId line = spoil(AGG);
+    RecordId repair = save(20, "forward");
+    delete(21, AGG, BAD);
+    fabric.at(22).derive(AGG, GOOD, repair);
+
+    assertBlames(whySince(since), line, repair, 22);
+  }
+
+  @Test
+  void alsoIfTheRepairIsSavedAfterTheDeletion() {
+    RecordId line = spoil(AGG);
+    delete(15, AGG, BAD);
+    RecordId repair = save(20, "forward");
+    fabric.at(22).derive(AGG, GOOD, repair);
+
+    assertBlames(whySince(5), line, repair, 22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {21.5, 22.5})
+  void alsoOnSeveralSwitches(double secondDeletion) {
+    RecordId line = spoil(AGG, "agg-0-1");
+    RecordId repair = save(20, "forward");
+    delete(21, AGG, BAD);
+    delete(secondDeletion, "agg-0-1", BAD);
+    fabric.at(22).derive(AGG, GOOD, repair);
+    fabric.at(23).derive("agg-0-1", GOOD, repair);
+
+    assertBlames(whySince(5), line, repair, 23);
+    assertThat(whySince(5).loss().share()).isEqualTo(1);
+  }
+
+  @Test
+  void andNotTheDefaultThatDiscardsInBetween() {
+    fabric.derive(AGG, route("main", Prefix.ANY_V4, "discard", ""), fabric.addLine(9));
+    RecordId line = spoil(AGG);
+    RecordId repair = save(20, "forward");
+    delete(21, AGG, BAD);
+    fabric.at(22).derive(AGG, GOOD, repair);
+
+    assertBlames(whySince(5), line, repair, 22);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {5, 50})
+  void whileTheRouteStaysAwayTheAnswerIsIncomplete(double since) {
+    spoil(AGG);
+    delete(21, AGG, BAD);
+
+    assertThat(whySince(since).missing()).contains(new Missing(AGG, Reason.UNRECORDED));
+  }
+
+  @Test
+  void aSoundRouteThatIsDeletedBesideTheFaultIsNoPartOfItsRepair() {
+    spoil(AGG);
+    delete(15, "agg-0-1", GOOD);
+    RecordId repair = save(20, "forward");
+    fabric.at(22).derive(AGG, GOOD, repair);
+    fabric.at(23).derive("agg-0-1", GOOD, repair);
+
+    assertThat(whySince(5).missing()).isNotEmpty();
+  }
+}

@@ -52,7 +52,7 @@ A rule that does not acknowledge X in the second therefore never starts a cluste
 
 ## A grant from the folder of `init`
 
-A model reviewing that proof pointed out that the folder in which `init` and `node add` ran does differ between the two columns. Ways to consult it without a new step were judged on paper. None was built.
+A model reviewing that proof pointed out that the folder in which `init` and `node add` ran does differ between the two columns. Ways to consult it without a new step were judged on paper.
 
 | Way | Trouble |
 |---|---|
@@ -62,3 +62,20 @@ A model reviewing that proof pointed out that the folder in which `init` and `no
 | Only folders older than some days need the grant | A threshold, which lets in a cluster that grew sooner, and stops one that rightly starts again after losing every disk |
 
 So the grant would work, but only as a new step in every installation.
+
+### Built in the simulation, and undone
+
+`Founding` waited for a grant. A simulated folder of `init`, which knows the newest map, gave it to the running founders, and never once it had a later map than the first.
+Six classes about empty disks were run, 183 tests: `WrongMapTest`, `FoundingPowerLossTest`, `GuessedEndTest`, `DenialTest`, `RefillTest` and `WitnessTest`.
+
+| The folder grants | `norWhileNoneCan` | Other tests that fail |
+|---|---|---|
+| Once, as the review had it | Passes | 4. A cluster that never grew, and lost every disk, cannot start again |
+| Whenever it is asked, while it has only the first map | Passes | None |
+| Never, as in the documented installation | Never gets that far | All. No cluster serves |
+
+So the second rule closes the bug in the simulation, and the folder need remember no grant. The third row is why it was not kept: every script that runs `init` and `serve` would wait for good.
+Eleven of this project's own checks do, some across releases, and so does the manual. Those changes, and the command and its route, could not be built and tested in the time that was left.
+
+**Left to do.** A command that gives the grant to nodes which are not serving yet, with the authority's credential. A mark by `init` in the hosts' folders, so that existing folders and `cluster up` need none. The step in the manual, the changelog and the checks.
+A folder of `init` that has gone back too, or a copy of it that missed the growth, would still grant.

@@ -7,6 +7,7 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,6 +37,58 @@ class JointRepairsTest {
     bgp.mend("leaf-0", "spine-0", second);
     bgp.run(900);
 
+    assertNamesBoth(fabric);
+  }
+
+  /** Before the second failure is inferred, the adapter records that a route is missing. */
+  @Test
+  void aDifferenceThatCameAndWentAsTheLinksFailedIsNoRepair() throws IOException {
+    PaperFabric fabric = new PaperFabric(3, 2);
+    PaperBgp bgp = new PaperBgp(fabric, new Random(65), 70);
+    bgp.cut("leaf-0", "spine-0");
+    bgp.run(9);
+    bgp.cut("leaf-1", "spine-1");
+    bgp.run(800);
+    bgp.mend("leaf-0", "spine-0", 168);
+    bgp.run(1);
+    bgp.mend("leaf-1", "spine-1", 9);
+    bgp.run(1100);
+
+    assertNamesBoth(fabric);
+  }
+
+  /** The loss then ends at the spine, on a path that the other link is no part of. */
+  @Test
+  void bothAreNamedIfTheLeafHasItsRouteBackBeforeTheSpine() throws IOException {
+    PaperFabric fabric = new PaperFabric(3, 2);
+    PaperBgp bgp = new PaperBgp(fabric, new Random(1), 2);
+    bgp.cut("leaf-0", "spine-0");
+    bgp.cut("leaf-1", "spine-1");
+    bgp.run(650);
+    bgp.stall("spine-1 fpm", 30);
+    bgp.mend("leaf-1", "spine-1", 0);
+    bgp.run(900);
+
+    assertNamesBoth(fabric);
+  }
+
+  @Test
+  void bothAreNamedIfASlowSessionComesUpJustAfterTheOtherRepair() throws IOException {
+    PaperFabric fabric = new PaperFabric(3, 2);
+    PaperBgp bgp = new PaperBgp(fabric, new Random(1715), 2);
+    bgp.cut("leaf-0", "spine-0");
+    bgp.run(1);
+    bgp.cut("leaf-1", "spine-1");
+    bgp.run(800);
+    bgp.mend("leaf-0", "spine-0", 127);
+    bgp.run(103);
+    bgp.mend("leaf-1", "spine-1", 77);
+    bgp.run(1100);
+
+    assertNamesBoth(fabric);
+  }
+
+  private static void assertNamesBoth(PaperFabric fabric) {
     Answer answer = fabric.whyAtOnce();
 
     assertThat(FabricTest.causes(answer))

@@ -87,6 +87,11 @@ final class PaperBgp {
     }
   }
 
+  /** Holds a router up for that many ticks, or its feed, as in "spine-1 fpm". */
+  void stall(String queue, int ticks) {
+    lastInQueue.merge(queue, tick + ticks, Math::max);
+  }
+
   private void review(Path path) {
     String router = path.router();
     boolean atSpine = fabric.spines.contains(router);

@@ -87,15 +87,21 @@ final class Kernels {
 
   static List<StateRecord> export(String router, ClusterApi api)
       throws IOException, InterruptedException {
-    List<StateRecord> records = new ArrayList<>();
+    return exportLines(router, api).stream()
+        .filter(line -> !RecordJson.isProgress(line))
+        .map(RecordJson::record)
+        .toList();
+  }
+
+  static List<JsonNode> exportLines(String router, ClusterApi api)
+      throws IOException, InterruptedException {
+    List<JsonNode> lines = new ArrayList<>();
     for (Map<String, String> next = Map.of("device", router); next != null; ) {
       ExportPage page = Json.read(ClusterApi.await(api.get("export", next)), ExportPage.class);
-      page.lines().stream()
-          .filter(line -> !RecordJson.isProgress(line))
-          .forEach(line -> records.add(RecordJson.record(line)));
+      lines.addAll(page.lines());
       next = page.next() == null ? null : Map.of("device", router, "from", page.next().toString());
     }
-    return records;
+    return lines;
   }
 
   private static Tables recorded(String router, ClusterApi api)

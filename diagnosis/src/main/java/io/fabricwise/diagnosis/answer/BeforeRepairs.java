@@ -1,9 +1,11 @@
 package io.fabricwise.diagnosis.answer;
 
+import com.google.common.collect.Streams;
 import io.fabricwise.diagnosis.loss.Incidents.Explained;
 import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.diagnosis.trace.Findings;
@@ -18,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -69,40 +72,91 @@ record BeforeRepairs(
    */
   private Optional<Known<Explained>> beforeAll(Known<Explained> last) {
     Findings findings = last.value().findings();
-    List<RootCause> passing = passing(findings);
-    if (passing.isEmpty() && findings.takenBack().size() < 2) {
+    boolean moved = hasMoved(findings);
+    boolean blurred =
+        moved
+            || isInFlight(last)
+            || !passing(findings).isEmpty()
+            || findings.takenBack().size() > 1;
+    if (!blurred) {
       return Optional.empty();
     }
-    Known<Explained> earlier = last;
-    for (Optional<Long> first = firstSignOfRepair(findings, Long.MAX_VALUE);
-        first.isPresent();
-        first = firstSignOfRepair(earlier.value().findings(), first.get())) {
-      earlier = explainer.apply(first.get() - 1);
+    Known<Explained> earlier = beforeTheFirst(last, this::signsOfAnyRepair);
+    if (!accountsFor(earlier, findings)) {
+      // Some other candidate was taken back while the loss was still taking shape.
+      earlier = beforeTheFirst(last, this::repairsOfCauses);
     }
     Findings then = earlier.value().findings();
     boolean same =
         then.relation() == CauseRelation.JOINT
-            && !isInFlight(earlier)
-            && findings.causes().stream()
-                .allMatch(cause -> then.causes().contains(cause) || passing.contains(cause))
+            && accountsFor(earlier, findings)
             && then.causes().stream()
                 .allMatch(
                     cause ->
-                        findings.causes().contains(cause)
-                            || undoing(cause).filter(this::isInTheSpell).isPresent())
-            && passing.stream().allMatch(entry -> followsARepair(entry, then));
+                        moved
+                            || findings.causes().contains(cause)
+                            || undoing(cause).filter(this::isInTheSpell).isPresent());
     return same && then.moment() < findings.moment() ? Optional.of(earlier) : Optional.empty();
   }
 
+  /** Packets that are lost on a way which the repair has opened show nothing of the other ways. */
+  private boolean hasMoved(Findings findings) {
+    return spell.at(findings.moment()).stream().allMatch(leak -> leak.from() > repair.time());
+  }
+
+  /** Whether a moment is settled, and has every later cause but the entries that repairs left. */
+  private boolean accountsFor(Known<Explained> earlier, Findings later) {
+    Findings then = earlier.value().findings();
+    List<RootCause> passing = passing(later);
+    return !isInFlight(earlier)
+        && later.causes().stream()
+            .allMatch(cause -> then.causes().contains(cause) || passing.contains(cause))
+        && passing.stream().allMatch(entry -> followsARepair(entry, then));
+  }
+
   /**
-   * Findings may be of a later moment than was asked for, so only {@code before} ends the search.
+   * Goes back until a moment's findings show no earlier sign. They may be of a later moment than
+   * was asked for, so only the last sign's time ends the search.
    */
-  private Optional<Long> firstSignOfRepair(Findings findings, long before) {
+  private Known<Explained> beforeTheFirst(
+      Known<Explained> last, Function<Findings, Stream<Long>> signs) {
+    Known<Explained> found = last;
+    for (long before = Long.MAX_VALUE; ; ) {
+      Findings findings = found.value().findings();
+      long latest = Math.min(before - 1, findings.moment());
+      Optional<Long> first =
+          signs
+              .apply(findings)
+              .filter(time -> time <= latest && !spell.at(time - 1).isEmpty())
+              .min(Long::compare);
+      if (first.isEmpty()) {
+        return found;
+      }
+      before = first.get();
+      found = explainer.apply(before - 1);
+    }
+  }
+
+  private Stream<Long> signsOfAnyRepair(Findings findings) {
+    List<RootCause> passing = passing(findings);
+    return Streams.concat(
+        findings.takenBack().stream().filter(this::mayBeARepair).map(StateRecord::time),
+        passing.stream().map(entry -> Times.of(entry.time())),
+        passing.stream().filter(this::isSlowness).map(_ -> repair.time()));
+  }
+
+  /** An entry that nobody made is seen to go as it does, so nothing of that stays on its way. */
+  private boolean mayBeARepair(StateRecord undoing) {
+    return undoing.source() != null || undoing.time() > spell.ended() - Durations.TRANSIENT;
+  }
+
+  private Stream<Long> repairsOfCauses(Findings findings) {
     return Stream.concat(
-            findings.takenBack().stream().map(StateRecord::time),
-            passing(findings).stream().map(entry -> Times.of(entry.time())))
-        .filter(time -> time < before && time <= findings.moment() && !spell.at(time - 1).isEmpty())
-        .min(Long::compare);
+            Stream.of(repair),
+            Stream.concat(findings.causes().stream(), findings.possible().stream())
+                .filter(cause -> !(cause instanceof RootCause.Entry))
+                .flatMap(cause -> undoing(cause).stream()))
+        .map(StateRecord::time);
   }
 
   /** The entries that nobody made, and that came after the last repair or have gone again. */

@@ -72,6 +72,22 @@ class JointRepairsTest {
     assertNamesBoth(fabric);
   }
 
+  @Test
+  void bothAreNamedIfASlowSessionComesUpJustAfterTheOtherRepair() throws IOException {
+    PaperFabric fabric = new PaperFabric(3, 2);
+    PaperBgp bgp = new PaperBgp(fabric, new Random(1715), 2);
+    bgp.cut("leaf-0", "spine-0");
+    bgp.run(1);
+    bgp.cut("leaf-1", "spine-1");
+    bgp.run(800);
+    bgp.mend("leaf-0", "spine-0", 127);
+    bgp.run(103);
+    bgp.mend("leaf-1", "spine-1", 77);
+    bgp.run(1100);
+
+    assertNamesBoth(fabric);
+  }
+
   private static void assertNamesBoth(PaperFabric fabric) {
     Answer answer = fabric.whyAtOnce();
 

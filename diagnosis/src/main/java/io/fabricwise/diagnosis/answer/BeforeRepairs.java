@@ -73,7 +73,12 @@ record BeforeRepairs(
   private Optional<Known<Explained>> beforeAll(Known<Explained> last) {
     Findings findings = last.value().findings();
     boolean moved = hasMoved(findings);
-    if (passing(findings).isEmpty() && findings.takenBack().size() < 2 && !moved) {
+    boolean blurred =
+        moved
+            || isInFlight(last)
+            || !passing(findings).isEmpty()
+            || findings.takenBack().size() > 1;
+    if (!blurred) {
       return Optional.empty();
     }
     Known<Explained> earlier = beforeTheFirst(last, this::signsOfAnyRepair);

@@ -6,4 +6,6 @@
 
 **Cause.** The [attempt at N1220](N1220-held-removal-never-recorded.md) left a gap whenever a record went past a held removal. `ovs-ofctl` counts as an old controller while it runs, so the deploy itself changed the record of table misses.
 
-**Fix.** That attempt was undone. No test was added.
+**Fix.** That attempt was undone.
+
+**Test.** `OriginsTest.anOldControllerThatLeavesInTheMiddleOfADeployLeavesNoGap`, which fails with the attempt put back.

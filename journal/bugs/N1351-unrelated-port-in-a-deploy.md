@@ -6,4 +6,6 @@
 
 **Cause.** The [attempt at N1220](N1220-held-removal-never-recorded.md) released all held removals, without an origin, at any port's change.
 
-**Fix.** That attempt was undone. No test was added.
+**Fix.** That attempt was undone.
+
+**Test.** `BridgeTest`, which fails with the attempt put back.

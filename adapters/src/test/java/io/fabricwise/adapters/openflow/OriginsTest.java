@@ -152,6 +152,31 @@ class OriginsTest {
     assertThat(answer.missing()).isEmpty();
   }
 
+  /** {@code ovs-ofctl} is such a controller, so every plain deploy has one. */
+  @Test
+  void anOldControllerThatLeavesInTheMiddleOfADeployLeavesNoGap() throws Exception {
+    startHealthy();
+    Process controller =
+        rig.bench.start("controller.log", "ovs-ofctl", "-O", "OpenFlow10", "monitor", "a", "65534");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> rig.live.history.export("a").toString().contains("what a controller"));
+    Files.writeString(rig.files.resolve("a.flows"), TO_B.replace("10.0.2.0", "10.0.3.0"));
+    rig.awaitRecorded();
+    rig.ovs.ofctl("del-flows", "a");
+    // The marks of a stand still while the removal waits.
+    rig.live.awaitKnownAfter(LiveHistory.now() + Times.SECOND / 10, List.of("b"));
+
+    controller.destroy();
+    controller.waitFor();
+    rig.awaitRecorded();
+
+    assertThat(rig.log())
+        .filteredOn(line -> line.contains("leaves a gap"))
+        .as("only a busy machine may leave one")
+        .allMatch(line -> line.contains("heard too late") || line.contains("not watched"));
+  }
+
   @Test
   void aFlowThatEvictsAnotherIsSeen() throws Exception {
     rig.ovs.vsctl(

@@ -81,6 +81,10 @@ final class Rig implements AutoCloseable {
     return first;
   }
 
+  List<String> log() {
+    return List.copyOf(log);
+  }
+
   void stopAdapter() {
     if (adapter != null) {
       adapter.close();

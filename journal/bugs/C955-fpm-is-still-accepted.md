@@ -25,3 +25,14 @@ Most earlier bugs' scripts for FRR also feed the adapter by FPM alone, and could
 **Test.** `checks/known-bugs/C955-fpm-crashes-zebra-on-evpn-leaves.sh` still fails.
 
 **Cost.** In the labs too, a router whose script is held up for 3 s now has a gap.
+
+**Measured since.** zebra 8.4.4 with 100,000 routes, against a stand-in for the adapter. A static route was added 12 s after `fpm address`, and looked at 10 s later.
+
+| Port 2620 | Connections | The route |
+|---|--:|---|
+| Hangs up at the first byte | 7 | Installed |
+| The same, but paused | 1, made by the kernel | Still queued, with 3.6 MB unsent |
+| Closed | 0 | Installed |
+
+So hanging up does not end the stall, and repeats the connection at which an EVPN leaf crashes. Only closing the port ends both, and that was again not done: 1c5b57d's manual puts a relay before it, which would accept
+zebra and hang up for ever, and every router that runs the safe script would go unrecorded until it is given another port. It needs a release in which the listings have both ports.

@@ -24,3 +24,16 @@ unreadable. `aSecretInTheVeryPlaceOfANameIsMasked` is expected to fail.
 | Keep names that the inventory lists | It lists no ACL, route-map or peer group, and `adapter config` has no inventory |
 | Keep names that occur twice, or by their looks | A shared password occurs twice, a hostname once, and `swordfish` looks like either |
 | An option that masks names | It is a feature, and leaves the default as it is |
+
+**Tried, and undone.** `Vocabulary` kept no name. The expected failure passed. On the six files of `lab frr`:
+
+| | `adapter config` | `adapter frr` |
+|---|--:|--:|
+| Statements | 244 | 194 |
+| Whose text changed | 94 | 48 |
+| That have no fingerprint, and so can be cited by their key | 214, then 104 | 164, then 116 |
+| That still hold a name | 0 | 46 |
+
+With `adapter config`, `neighbor FABRIC route-map IMPORT in` and five other lines of a leaf all read `neighbor <masked>`, and the manual's example of a citation no longer resolves. Six rows of `MaskingTest` failed for such losses.
+With `adapter frr`, the tests of answers that were run still passed, but only because understood lines keep their names, which the rules join on. So there the bug stayed. Users would lose more than they gain.
+A list of names to keep, as the review proposes, is a new setting, and would make every site write one.

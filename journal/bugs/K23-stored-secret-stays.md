@@ -17,3 +17,7 @@
 Even that would not reach the exports, backups and evidence that were already made, so the secret has to be changed in any case.
 
 **Test.** `checks/known-bugs/K23-stored-secret-stays.py` still shows it.
+
+**Short of a feature, nothing ends it.** Retention does not: config lines [stay for good](../../docs/storage.md#changes-that-stay), even removed ones. Restating the device does not, as the script shows.
+What works today is a new cluster. The script's export of 9 lines, with the secret replaced by a text editor, was taken whole by `record -`, and the new cluster's export lacked the secret.
+That is a migration: every device has to be copied, and citations of the edited keys have to be edited too, which was not tried.

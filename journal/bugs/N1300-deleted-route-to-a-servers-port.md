@@ -1,9 +1,21 @@
-# N1300: a deleted route to a server's port is vouched for
+# N1300: a deleted route to a server's port was vouched for
 
 **Found by** a model fixing N1156.
 
+**How it showed.** A complete `no_fault` with 8 of 16 pings lost.
+
 **Cause.** The hosts fall to a wider route, which the probes take. The listing is then a healthy rack's. The same holds if the route is changed to the wider one's port.
 
-**Not tried.** The adapter could remember the ports that routes once led to, as `FormerPorts` does for bridges. That would also doubt every server that is moved or retired.
+**Fix, in part.** `FormerRoutes` remembers each host that the neighbour table shows behind a route which no probe takes. While such a host is looked for on another port and has not answered there, that is a selective entry.
+On real routers the script's answer is now incomplete, and names the port. Once the server had moved to the wider route's port, it was a complete `no_fault` again, as it was after a wrong route was added and deleted.
 
-**Test.** Its script in checks/known-bugs.
+| Not chosen | Why |
+|---|---|
+| Remember every route | Deleting a wrong one would never count as a repair |
+| Go by the present neighbour table alone | It is emptied when the port goes down, and keeps a moved host's old entry |
+
+**Test.** `FormerRoutesTest`.
+
+**Cost.** A server that is retired from behind such a route keeps answers incomplete until `adapter kernel` is restarted, or `--harmless` names the entry. The route had made them incomplete before, unless it was called harmless. Each listing's routes are parsed once more.
+
+**What is left.** A route that goes before the adapter has seen its server answer, as before it starts. `no_fault` states that as assumed, and the test's last case is expected to fail.

@@ -18,3 +18,5 @@
 **Test.** `KernelListingTest.soDoesOneThatIsStartedAfterwards`, expected to fail.
 
 **Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.
+
+[N1300](N1300-deleted-route-to-a-servers-port.md)'s evidence was weighed for it, and does not carry over. A neighbour on a bridge names no port, and one that has no forwarding entry is also a server that is idle or turned off.

@@ -17,3 +17,6 @@ Ended since by [the rule for triggers](the-change-that-began-the-loss.md). This 
 **Tests.** `FabricTest.aLineThatIsWrittenDuringAnOutageDoesNotStandInForAnEarlierEdit` and `oneThatIsSavedLongAfterIsOnlyLikely`. The one after that is expected to fail.
 
 **Cost.** A line that is saved over 10 s after it was typed is no longer confirmed, and is incomplete if another save of that file came in between or just before.
+
+**Tried again, and undone.** A cause had to be saved before the record that it explains, in `Triggers.unrecorded`. The answer became incomplete, and of 74 tests on FRR one failed: `FabricTest.aLineThatIsSavedJustAfterItWasTypedIsConfirmed`.
+That test and the one that is expected to fail do the very same: the route goes, and the line is saved 3 s later. So any fix makes every line that is typed and then saved incomplete. Only the running configuration could tell them apart, and no feed has it.

@@ -2,11 +2,15 @@ package io.fabricwise.adapters.kernel;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.model.Prefix;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -29,16 +33,39 @@ final class RoutedPorts {
     }
   }
 
-  private RoutedPorts() {}
+  private final Map<Prefix, Route> routes = new HashMap<>();
+
+  /** By their lines. One that is wider than its rack has the rack's prefix. */
+  private final ListMultimap<String, Route> unprobed = LinkedListMultimap.create();
 
   /** From the lines of {@code ip -oneline route}. */
-  static List<Route> unprobed(List<String> lines, String device, Inventory inventory) {
+  RoutedPorts(List<String> lines, String device, Inventory inventory) {
     List<Prefix> probes =
         inventory.probes().stream().flatMap(probe -> probe.addresses().stream()).toList();
-    return inventory.racksOf(device).stream()
-        .map(Inventory.Rack::prefix)
-        .flatMap(rack -> unprobed(rack, preferred(lines, rack), probes))
-        .distinct()
+    for (Inventory.Rack rack : inventory.racksOf(device)) {
+      Map<Prefix, Route> own = preferred(lines, rack.prefix());
+      routes.putAll(own);
+      unprobed(rack.prefix(), own, probes).forEach(route -> unprobed.put(route.line(), route));
+    }
+  }
+
+  List<Route> unprobed() {
+    return unprobed.values().stream().distinct().toList();
+  }
+
+  /** The route that a host's packets take, if it is one of those. */
+  Optional<Route> unprobedTo(Prefix host) {
+    return narrowestAround(host, routes)
+        .flatMap(route -> unprobed.get(route.line()).stream())
+        .filter(route -> route.prefix().contains(host))
+        .findFirst();
+  }
+
+  /** Where the switch itself looks for a host of its racks, if it does. */
+  List<String> portsTo(Prefix host) {
+    return narrowestAround(host, routes)
+        .filter(Route::isOnLink)
+        .flatMap(route -> route.ports().stream())
         .toList();
   }
 

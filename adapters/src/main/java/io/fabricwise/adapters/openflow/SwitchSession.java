@@ -84,6 +84,7 @@ final class SwitchSession implements AdapterLoop.Session {
       log.accept(device.name() + ": recording, from " + flows + " flows");
       boolean groupsChanged = whole.groupsChanged;
       Set<Integer> evicting = whole.evicting;
+      UnreadSettings unread = new UnreadSettings(LATE_MICROS);
       long settingsRead = 0;
       long countersRead = 0;
       boolean busy = false;
@@ -98,6 +99,7 @@ final class SwitchSession implements AdapterLoop.Session {
         AdapterLoop.checkRunning(device);
 
         long asked = agent.now();
+        unread.record(device, heard, asked);
         if (asked - countersRead > BRIEF_MICROS
             && hidden.wantsCounters()
             && misses.metAHiddenFlow().isEmpty()) {
@@ -124,6 +126,7 @@ final class SwitchSession implements AdapterLoop.Session {
           misses.record(device, bridge.strays(), asked);
         }
         hidden.record(device, misses.metAHiddenFlow(), news, asked);
+        unread.record(device, heard, agent.now());
         busy = !news.isEmpty();
         if (agent.now() - heard > BRIEF_MICROS && bridge.missesAStateIn(news)) {
           throw new IOException(

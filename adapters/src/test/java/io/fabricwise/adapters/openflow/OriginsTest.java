@@ -441,6 +441,30 @@ class OriginsTest {
   }
 
   @Test
+  void aTimeInWhichNoSettingCouldBeReadIsNotVouchedFor() throws Exception {
+    startHealthy();
+    String daemon = Files.readString(rig.bench.folder().resolve("ovs-vswitchd.pid")).strip();
+    rig.bench.run("sh", "-c", "kill -STOP " + daemon);
+    long unread = LiveHistory.now() + Times.SECOND;
+    try {
+      await().until(() -> LiveHistory.now() > unread + 2 * Times.SECOND);
+    } finally {
+      rig.bench.run("sh", "-c", "kill -CONT " + daemon);
+    }
+    rig.awaitRecorded();
+
+    boolean gap =
+        rig.live.history.coverage("a", StreamKind.STATE).unknownDuring(unread, unread).isPresent();
+    boolean selective =
+        rig.live.history.export("a").stream()
+            .filter(record -> record.tuple().find("selective") != null && record.time() <= unread)
+            .reduce((_, later) -> later)
+            .filter(record -> record.op().adds())
+            .isPresent();
+    assertThat(selective || gap).isTrue();
+  }
+
+  @Test
   void aReconnectionIsNoRepairOfWhatTheOtherEndReports() throws Exception {
     startHealthy();
     rig.ovs.ofctl("mod-port", "a", "2", "no-forward");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.RecordId;
@@ -45,7 +46,26 @@ public final class Evidence implements History {
    *     reads something that the saving one did not, or does not know all of its fields
    * @param saved the answer that was given then
    */
-  public record Outcome(Question question, Answer answer, boolean repeated, Answer saved) {}
+  public record Outcome(Question question, Answer answer, boolean repeated, Answer saved) {
+    /** The fields that differ from the saved answer's, by their names in JSON. */
+    public List<String> differingFields() {
+      return differing("", Json.MAPPER.valueToTree(answer), Json.MAPPER.valueToTree(saved))
+          .toList();
+    }
+
+    private static Stream<String> differing(String path, JsonNode one, JsonNode other) {
+      if (!one.isObject() || !other.isObject()) {
+        return one.equals(other) ? Stream.empty() : Stream.of(path);
+      }
+      return Stream.concat(one.propertyStream(), other.propertyStream())
+          .map(Map.Entry::getKey)
+          .distinct()
+          .flatMap(
+              name ->
+                  differing(
+                      path.isEmpty() ? name : path + "." + name, one.path(name), other.path(name)));
+    }
+  }
 
   /** The file. Reads are keyed by their text, which names every one of their fields. */
   record Contents(

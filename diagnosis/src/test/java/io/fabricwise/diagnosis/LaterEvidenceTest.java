@@ -20,10 +20,7 @@ class LaterEvidenceTest {
 
   @Test
   void aNewFieldOfTheAnswerIsPassedOver() {
-    String json = Json.write(answer).replace("\"window\":{", "\"window\":{\"later\":1,");
-    CRC32C crc = new CRC32C();
-    crc.update(json.getBytes(UTF_8));
-    file.putObject("answer").put("json", json).put("crc", crc.getValue());
+    saveAsTheAnswer(Json.write(answer).replace("\"window\":{", "\"window\":{\"later\":1,"));
 
     assertThat(repeat()).isEqualTo(new Evidence.Outcome(WHY, answer, true, answer));
   }
@@ -33,6 +30,25 @@ class LaterEvidenceTest {
     file.withObject("/question").put("later", 1);
 
     assertThat(repeat()).isEqualTo(new Evidence.Outcome(WHY, answer, false, answer));
+  }
+
+  /** C1445. */
+  @Test
+  void theFieldsInWhichAnotherReleasesAnswerDiffersAreNamed() {
+    assertThat(repeat().differingFields()).isEmpty();
+    ObjectNode saved = Json.MAPPER.valueToTree(answer);
+    saved.withObject("/context").put("only", "port 22");
+    saved.putArray("missing").addObject().put("device", "tor-2").put("reason", "unrecorded");
+    saveAsTheAnswer(Json.write(saved.put("verdict", "unknown")));
+
+    assertThat(repeat().differingFields())
+        .containsExactly("verdict", "complete", "missing", "context.only");
+  }
+
+  private void saveAsTheAnswer(String json) {
+    CRC32C crc = new CRC32C();
+    crc.update(json.getBytes(UTF_8));
+    file.putObject("answer").put("json", json).put("crc", crc.getValue());
   }
 
   private Evidence.Outcome repeat() {

@@ -78,10 +78,18 @@ final class Withheld implements History {
   }
 
   static History expiredPackets(MemoryHistory whole, String device, int before) {
+    return expired(whole, device, StreamKind.PACKETS, before);
+  }
+
+  static History expiredCounts(MemoryHistory whole, String device, int before) {
+    return expired(whole, device, StreamKind.COUNTS, before);
+  }
+
+  private static History expired(MemoryHistory whole, String device, StreamKind stream, int before) {
     return new Withheld(
         whole,
         device,
-        StreamKind.PACKETS,
+        stream,
         0,
         micros(before),
         known -> known.withFloor(micros(before)));

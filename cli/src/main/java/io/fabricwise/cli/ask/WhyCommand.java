@@ -141,9 +141,11 @@ public final class WhyCommand implements Callable<Integer> {
         question.dst());
     if (!saved.repeated()) {
       Output.note("This is the answer as it was saved: this release needs more to repeat it.");
-    } else if (!saved.saved().equals(saved.answer())) {
+    } else if (!saved.differingFields().isEmpty()) {
       Output.note(
-          "This answer differs from the saved one: another release gave that, or the file has been changed. It began: "
+          "This answer differs from the saved one in "
+              + String.join(", ", saved.differingFields())
+              + ": another release gave that, or the file has been changed. It began: "
               + AnswerText.of(saved.saved(), false).getFirst());
     }
     return saved.answer();

@@ -108,6 +108,9 @@ record BlindSpots(
     List<Answer.Unseen> unproven = new ArrayList<>();
     if (latest instanceof Losses.Latest.Fault(Spell spell)) {
       unproven.addAll(UnprovenLoss.of(scope, at, losses, spell));
+      spell
+          .at(spell.moment(until))
+          .forEach(leak -> lacks.addAll(scope.counts().expiredProbes(leak, losses.countedUntil())));
       if (loss != null && loss.evidence() == Loss.Evidence.PREDICTED) {
         long moment = spell.moment(until);
         unproven.addAll(at.apply(moment).doubts(loss, moment));

@@ -85,14 +85,10 @@ final class Withheld implements History {
     return expired(whole, device, StreamKind.COUNTS, before);
   }
 
-  private static History expired(MemoryHistory whole, String device, StreamKind stream, int before) {
+  private static History expired(
+      MemoryHistory whole, String device, StreamKind stream, int before) {
     return new Withheld(
-        whole,
-        device,
-        stream,
-        0,
-        micros(before),
-        known -> known.withFloor(micros(before)));
+        whole, device, stream, 0, micros(before), known -> known.withFloor(micros(before)));
   }
 
   private boolean hides(long time) {

@@ -214,6 +214,8 @@ final class Writers {
               coverage.put(device, retirement.coverage());
               Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, until)
                   .among(retirement.items(), retirement.coverage())
+                  .stream()
+                  .filter(record -> Retirements.isSureAt(record, retirement.coverage(), until))
                   .forEach(record -> retiredAt.put(device, record.time()));
             });
   }

@@ -185,9 +185,7 @@ public final class Backup {
     Map<String, String> parameters = Map.of("device", device);
     List<Head> heads =
         Json.read(get(sources, "streams", parameters, () -> {}), BackupApi.Heads.class).streams();
-    // The manifest's restores say the same, and more exactly.
-    List<Head> rest = heads.stream().skip(1).toList();
-    return Head.withLostPast(device, rest, restores).equals(heads) ? rest : heads;
+    return Head.withoutLostPast(device, heads, restores);
   }
 
   private Manifest.Device copy(String device, int number, List<Head> heads, long allEntries)

@@ -37,6 +37,12 @@ record Head(long incarnation, StreamKind kind, long began, long length, Mark mar
     return Stream.concat(lost, heads.stream()).toList();
   }
 
+  /** Undoes {@link #withLostPast}, for where the restores are kept and say it more exactly. */
+  static List<Head> withoutLostPast(String device, List<Head> heads, List<Origin.Break> restores) {
+    List<Head> rest = heads.stream().skip(1).toList();
+    return withLostPast(device, rest, restores).equals(heads) ? rest : heads;
+  }
+
   /** One more than the incarnations that are absent between two others. Freeing one raises it. */
   static long absentAmong(List<Head> heads) {
     LongSummaryStatistics held =

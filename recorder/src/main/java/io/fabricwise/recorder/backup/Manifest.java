@@ -82,10 +82,26 @@ record Manifest(
     Path file = folder.resolve(FILE);
     require(Files.exists(file), "%s holds no finished backup: it has no %s", folder, FILE);
     try {
-      return parse(Files.readAllBytes(file));
+      return parse(Files.readAllBytes(file)).withoutLostPasts();
     } catch (BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** The command of 1c5b57d saves a restore's gaps both in {@code restores} and as incarnations. */
+  private Manifest withoutLostPasts() {
+    List<Device> exact =
+        devices.stream()
+            .map(
+                each ->
+                    new Device(
+                        each.name,
+                        each.number,
+                        each.bytes,
+                        each.sha256,
+                        Head.withoutLostPast(each.name, each.streams, restores)))
+            .toList();
+    return new Manifest(cluster, takenAt, exact, restores);
   }
 
   static Manifest parse(byte[] json) {

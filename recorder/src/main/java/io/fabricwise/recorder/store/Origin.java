@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -205,6 +206,23 @@ public record Origin(
     return unknown.asRanges().stream()
         .map(gap -> new Coverage.Hole(gap.lowerEndpoint(), gap.upperEndpoint(), Reason.GAP))
         .toList();
+  }
+
+  /**
+   * When a device may have had incarnations that a restore has lost, between two that are held. It
+   * lies within the gap between them, and begins later than that, so that it can be told apart.
+   */
+  public Optional<Coverage.Hole> unknownBetween(Coverage.Life one, Coverage.Life next) {
+    if (next.incarnation() == one.incarnation() + 1) {
+      return Optional.empty();
+    }
+    long afterItsOwnGap = Math.max(one.began(), one.completeThrough()) + 2;
+    return bareBreaks().stream()
+        .filter(each -> one.began() < each.restoredAt)
+        .map(each -> Math.max(each.takenAt, afterItsOwnGap))
+        .filter(from -> from < next.began())
+        .min(Comparator.naturalOrder())
+        .map(from -> new Coverage.Hole(from, next.began(), Reason.GAP));
   }
 
   private static boolean isAgents(long incarnation, long least) {

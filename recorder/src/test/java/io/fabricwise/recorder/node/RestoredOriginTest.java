@@ -159,6 +159,40 @@ class RestoredOriginTest {
         .anyMatch(gap -> gap.from() <= lost);
   }
 
+  /** C1532. The command of 1c5b57d saves both the restores and the incarnation. */
+  @Test
+  void aBackupThatHasAGapInBothFormsHasItOnce() throws Exception {
+    Path backup = directory.resolve("second-backup");
+    JsonNode streams;
+    try (SupervisedCluster cluster = new SupervisedCluster(target)) {
+      RecordId id =
+          new RecordId("new", cluster.store(A).origin().orElseThrow().leastIncarnation(), 1);
+      StateRecord opening =
+          new StateRecord(
+              id, cluster.streams(A).now(), Op.RESTATED, Gaps.RESTATED, "", List.of(), null);
+      cluster.record(A, Json.write(RecordJson.toJson(opening)));
+      new Backup(target, backup, Set.of(StreamKind.STATE), (_, _) -> {}).take();
+      streams =
+          Json.tree(cluster.ask(A).get("backup/streams", Map.of("device", "new")).join())
+              .get("streams");
+    }
+    Path manifest = backup.resolve("backup.json");
+    JsonNode contents = Json.tree(Files.readAllBytes(manifest)).get("contents");
+    ((ObjectNode) contents.at("/devices/1")).set("streams", streams);
+    String sum = Hashing.sha256().hashString(Json.write(contents), UTF_8).toString();
+    Files.writeString(
+        manifest, Json.write(Map.of("format", "2.1", "sha256", sum, "contents", contents)));
+    ClusterFolder second = LocalCluster.create(directory.resolve("second"), 1);
+
+    new Restore(backup, (_, _) -> {}).into(second, second.names());
+
+    try (SupervisedCluster cluster = new SupervisedCluster(second)) {
+      assertThat(cluster.store(A).history(() -> 0).coverage("new", StreamKind.STATE).holes())
+          .extracting(Coverage.Hole::from)
+          .containsExactly(originOf(A).takenAt());
+    }
+  }
+
   /** W1235. */
   @Test
   void aLostWritersReturnIsARestartAndSoAGapUntilItHasRestated() throws Exception {

@@ -10,6 +10,7 @@ import io.fabricwise.model.Expired;
 import io.fabricwise.model.Lifetime;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.api.ExportPage;
@@ -17,6 +18,7 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.LifetimeReads;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
@@ -100,18 +102,23 @@ public final class Exporter {
         from.device());
     forgot = new Forgotten(extent.coverage().forgotten().ranges(), false);
     lacking = extent.certain() ? null : Reason.UNREACHABLE;
-    long previous = 0;
+    Coverage.Life before = null;
     for (Coverage.Life life : extent.coverage().lives()) {
+      long previous = before == null ? 0 : before.incarnation();
       long firstAbsent = Math.max(previous + 1, from.incarnation());
       // The stubs that tell of a freed one may be missing from the replica that gives the records.
       expired |=
           previous > 0
               && firstAbsent < life.incarnation()
               && life.began() <= extent.coverage().expiredBefore();
-      if (previous == 0 && from.incarnation() < life.incarnation() && lacking == null) {
-        addLostPast(from.device(), life);
+      if (from.incarnation() < life.incarnation() && lacking == null) {
+        if (before == null) {
+          addLostPast(from.device(), life);
+        } else if (namesExpired || !expired) {
+          addLostReturn(from.device(), before, life, extent.coverage());
+        }
       }
-      previous = life.incarnation();
+      before = life;
       if (life.incarnation() < from.incarnation()) {
         continue;
       }
@@ -185,11 +192,27 @@ public final class Exporter {
     }
     history.lostBefore(device, first).stream()
         .findFirst()
-        .map(
-            gap ->
-                new RecordJson.Progress(
-                    device, first.incarnation() - 1, Math.max(1, gap.from() - 1)))
-        .ifPresent(end -> lines.add(RecordJson.toJson(end)));
+        .ifPresent(gap -> addGapBefore(device, first, gap));
+  }
+
+  /** The same ends a retirement, which would otherwise excuse what a restore has lost. */
+  private void addLostReturn(String device, Coverage.Life one, Coverage.Life next, Coverage all) {
+    Coverage.Hole gap = history.lostBetween(one, next).filter(all.holes()::contains).orElse(null);
+    if (gap != null) {
+      Result<StateRecord> retirement =
+          history.read(Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, gap.from()));
+      if (!retirement.coverage().reachable()) {
+        lacking = Reason.UNREACHABLE;
+      } else if (!retirement.items().isEmpty()) {
+        addGapBefore(device, next, gap);
+      }
+    }
+  }
+
+  private void addGapBefore(String device, Coverage.Life life, Coverage.Hole gap) {
+    lines.add(
+        RecordJson.toJson(
+            new RecordJson.Progress(device, life.incarnation() - 1, Math.max(1, gap.from() - 1))));
   }
 
   private boolean mayHideARemoval(List<Lookup<StateRecord>> some) {

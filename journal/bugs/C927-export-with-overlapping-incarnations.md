@@ -15,3 +15,8 @@
 | Date the second incarnation later, or leave the overlap out | That changes or drops records, without the owner's say |
 
 **Test.** checks/known-bugs/C927-export-of-first-release-cannot-be-recorded.py.
+
+**An option for the owner** was judged by reading the replicas' code, and not built. A flag in the request is not enough. The rule is checked again when a peer's unconfirmed end is copied (`Acceptor.clash`),
+and `Replica.yieldToConfirmed` discards an unconfirmed beginning that breaks it, which may be an acknowledged one. So the flag would have to be stored and copied with the stream, in a new format.
+
+**The way round,** which was run: record the export into a new cluster of 0.1.0, and upgrade that. Today's export of it has the same bytes.

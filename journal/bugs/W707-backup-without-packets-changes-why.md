@@ -17,3 +17,14 @@
 A second look found no fix short of keeping them. A question may name any header and end at any time after the pair's counts began to differ, and is cleared by one delivered packet of that header near its end.
 So each second's distinct headers would have to stay, at every destination, which is nearly every block. A count's witness is of one header only.
 `HostWithoutPacketsTest` shows that the copy's answer is incomplete and not wrong. Its second test asks for the source's answer, and is expected to fail.
+
+## Keeping only what a silent loss needs
+
+The smallest rule that gives the source's answers keeps a destination's seconds from 5 s before one of its pairs has lacked three packets, the fewest that matter. It was applied to the counts of a simulated fabric of 12 racks, with 40 pairs and 20,000 packets a second, for two minutes:
+
+| Packets that vanish | Seconds of destinations that must stay |
+|---|---|
+| None | 0 of 1,416 |
+| 0.02% | 1,267 of 1,416 |
+
+A pair never leaves that set, since a window may begin at any time. So wherever the rule would help, `--no-packets` would become a full backup, and it would need a pass over all devices' counts first. It was not built into `backup`.

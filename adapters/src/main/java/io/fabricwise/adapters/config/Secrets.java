@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -64,9 +66,12 @@ public final class Secrets {
   private static final Pattern SECRET_FILE =
       Pattern.compile(
           "(^|[-_./])(secrets?|(ht)?passw(or)?ds?|credentials?|shadow|psk|tokens?|(api|private)?keys?|pem"
-              + "|(pg|vault)?pass(phrases?)?|pwd?)(\\.\\w+)?$|(^|/)(secrets?|private)/"
+              + "|(pg|vault)?pass(phrases?)?|pwd?)(\\.\\w++)*+$|(^|/)(secrets?|private)/"
               + "|(^|[-_./])(secrets|(ht)?passw(or)?ds?|credentials|tokens|keys)[-_./]",
           CASE_INSENSITIVE);
+
+  /** A word of a file's name, or a sign that parts its folders or extensions. */
+  private static final Pattern IN_A_FILE_NAME = Pattern.compile(PART.pattern() + "|[./]");
 
   private static final Pattern BEGIN_KEY =
       Pattern.compile(
@@ -134,7 +139,7 @@ public final class Secrets {
   }
 
   private static List<String> mask(String file, List<String> lines, Reading reading) {
-    boolean allSecret = SECRET_FILE.matcher(file).find();
+    boolean allSecret = isNamedForSecrets(file);
     List<String> masked = new ArrayList<>();
     boolean inKey = false;
     // The indent of a keyword whose value is on the lines below it, as in YAML.
@@ -191,6 +196,20 @@ public final class Secrets {
       }
     }
     return masked;
+  }
+
+  /** Also by its words alone, however they are parted, and without what a copy's name adds. */
+  private static boolean isNamedForSecrets(String file) {
+    String words =
+        IN_A_FILE_NAME
+            .matcher(file)
+            .results()
+            .map(MatchResult::group)
+            .filter(word -> !word.equalsIgnoreCase("copy"))
+            .collect(Collectors.joining("-"))
+            .replaceAll("-?([./])-?", "$1")
+            .replaceAll("\\.+(?=\\.|$)", "");
+    return SECRET_FILE.matcher(file).find() || SECRET_FILE.matcher(words).find();
   }
 
   /** Whatever is assigned may: YAML has anchors, tags and folded text. */

@@ -184,9 +184,26 @@ class SecretsTest {
         "secrets.yml.j2",
         "secrets-prod.yml",
         "api_keys.prod.yml",
+        "secrets - Copy.yml",
+        "secrets (1).yml",
+        "secrets2.yml",
+        "secret copy 2.yml",
+        "secret (1).yml.1",
+        "Copy of secrets.yml",
+        "router passwords.txt",
+        "dbPasswords.txt",
+        "secret.yml.old",
+        "private (1)/radius",
         "credentials/prod"
       })
   void masksAllOfAFileThatIsNamedForSecrets(String file) {
     assertThat(Secrets.mask(file, List.of("ops * hunter2 *"))).containsExactly(Secrets.MASK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"leaf-1 (1).conf", "key-chains.conf", "token ring.txt", "bypass2.conf"})
+  void leavesOtherFilesAlone(String file) {
+    assertThat(Secrets.mask(file, List.of("mtu 9000"))).containsExactly("mtu 9000");
   }
 }

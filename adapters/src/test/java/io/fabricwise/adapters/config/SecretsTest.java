@@ -201,8 +201,7 @@ class SecretsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"leaf-1 (1).conf", "key-chains.conf", "token ring.txt", "bypass2.conf"})
+  @ValueSource(strings = {"leaf-1 (1).conf", "key-chains.conf", "token ring.txt", "bypass2.conf"})
   void leavesOtherFilesAlone(String file) {
     assertThat(Secrets.mask(file, List.of("mtu 9000"))).containsExactly("mtu 9000");
   }

@@ -1,0 +1,19 @@
+# W1518: a zone that was frozen for long can vouch for its own old time (open)
+
+**Found by** a model checking the promises under faults, at 183c517.
+
+**How it showed.** Two of three nodes, in one zone, were frozen with their clocks for 32 s. As they woke, `status` was 31 s old, complete and unmarked, until the third node was heard.
+It showed in 2 of 2 runs with that node paused for 1.5 s, and in about one freeze of six on busy cores without. No wrong `why` was seen.
+
+**Cause.** The third node had closed their connections, so it counted as down. `ClockCheck.witnesses` then falls back to the frozen neighbour.
+
+**Not fixed, and judged only by reading.** To the two, this is the history in which they never froze and the third has just died. Their clocks and messages are the same in both, until it answers.
+
+| Option | Leaves |
+|---|---|
+| Never take the own zone's word | No question about the present while the other zone is down, which P28 forbids for one dead node |
+| Wait some seconds for the other zone | The same bug behind a longer pause, and that wait at each death of the third node |
+
+What [K5](K5-old-time-after-all-nodes-froze.md) does with the asker's clock applies here too. The script sends none, and was not tried with one.
+
+**Test.** Its script in checks/known-bugs is expected to fail.

@@ -4,7 +4,7 @@
 
 **W293.** A leak that ends at a failed part, and that another change ended first, passed under both verdicts. `Transients` now reruns without that change: it is a transient if rerouting then ends it within 5 s, and else a fault. `HardMomentsTest` passes, with W293's seed 77200103.
 
-**T22, still weak.** The change below fails `JudgeTest.theBeginningOfOtherHeadersLossIsWrong`, and is not made. The scenario is `HALVES_IN_TURN`, with the default seed: a rack's lower half is discarded from second 1 to 5, and its upper half from 3 on. The answer has `began` 3 and a share of 0.5292, where the run lost 3,878 of 6,990 or 4,246 of 8,000. So it seems to count from second 5, when the other outage ended, though docs/answers.md says since the tables last changed this loss. That is probably a wrong answer of the product, and its cause was not traced.
+**T22, still weak.** The change below fails `JudgeTest.theBeginningOfOtherHeadersLossIsWrong`, and is not made. The scenario is `HALVES_IN_TURN`, with the default seed: a rack's lower half is discarded from second 1 to 5, and its upper half from 3 on. The answer has `began` 3 and a share of 0.5292, where the run lost 3,878 of 6,990 or 4,246 of 8,000. So it seems to count from second 5, when the other outage ended, though docs/answers.md says since the tables last changed this loss. It is exactly the count of seconds 6 to 11, and is now a case of [W1321](W1321-shares-where-faults-overlap.md).
 
 ```diff
 diff --git a/simulator/src/main/java/io/fabricwise/simulator/generator/SpellCheck.java b/simulator/src/main/java/io/fabricwise/simulator/generator/SpellCheck.java

@@ -30,3 +30,4 @@ A node answers nothing until a reply to its ping has given it the time. That rep
 **Test.** `MissedSweepTest`, on real nodes, which failed before.
 
 **Still open.** A node that is still cut off: `SweepFaultsTest.aNodeThatIsStillCutOffShowsNoExpiredCause`. It cannot tell that from two dead peers, so hiding would cost the last survivor every old config line. That was not built.
+The same holds for one that has restarted and heard no peer: `norDoesOneThatHasRestartedAndHeardNoPeer`.

@@ -16,3 +16,7 @@ In 60 other incidents none turned wrong, and 150 answers were incomplete before 
 **Wrong guess, for the third.** That one stretch's bounds were given for the whole time. A trace shows that this share is never divided into stretches.
 
 **Tests.** `OverlappingLossesTest`. Seed 27030249 stays open, in the script of this id in checks/known-bugs.
+
+**A further open case,** which the judge [lets pass](K39-judge-allowed-both-answers.md). Half a rack is discarded from second 1 to 5, and the other half from 3 on. The share is 2,646 of 5,000, with no bounds: that of seconds 6 to 11.
+The run lost 0.527 or 0.531 from second 4 or 3 to 11. By reading, `CountedShare.during` lets one stretch speak for a shared counter's time, as docs/traffic.md allows and P125 does not.
+`JudgeTest.aShareIsCountedFromItsOwnBeginningThoughAnotherOutageEndedSince` is expected to fail.

@@ -2,16 +2,17 @@
 
 A model that wrote none of them read the changes and the code at 283317c4. It ran nothing, so a check that is put back may fail. Lines are those of that commit.
 
-| Id | Weaker than the promises demand? |
+Another model, which wrote none of them either, read them again after 183c517. The table has its findings. The sections on K35 to K42 are the first review.
+
+| Id | Still weaker than this review asks? |
 |---|---|
-| K35 | Only for K13's rule |
-| K36 | Yes for the slow node. The 2 s limit breaks no promise, but does break the rule against changing a fault test |
-| K37 | Yes, in one assertion |
-| K38 | Yes, in `Scorer` |
-| K39 | Slightly: T22, and an overtaken transient |
-| K40 | Slightly: some triggers, and the repair in `Scorer` |
-| K41 | No |
-| K42 | No longer |
+| K35 | Yes. `last_end` still takes `first`, and `fair` has the further steps. Both wait for K13 |
+| K36 | No. The old cases are back, and the two that fail are the open bug K36 |
+| K37 | No. `PaceTest` asserts the bytes, and has fewer peers |
+| K38 | Yes. `Scorer` is unchanged: any of four factors passes, and so does an observed share within 0.02 of the scenario's |
+| K39 | Yes, in both points. `overtaken` passes under both verdicts, and `lastChanges` keeps every later change. The second hides a wrong share, which is now an expected failure of W1321 in `JudgeTest` |
+| K40 | Yes, in both points. No trigger is demanded where it is an undoing or one of several changes, and `Scorer.wrongCauses` lets an undoing stand for its cause |
+| K41, K42 | No, by the first review |
 
 ## K35
 
@@ -76,3 +77,21 @@ W230 mended the oracle, and allows nothing more. The allowances for 61000435 and
 ## K42
 
 `RandomFiltersTest.java`, 55 to 59, runs each of the nine seeds by itself, and none is expected to fail.
+
+## Tests that changed between 8d13d32 and 183c517
+
+| Test | Finding | The old case now |
+|---|---|---|
+| `InventoryChangesTest.alsoIfItWasTheOutsidesBefore` | The old one was wrong. docs/diagnosis.md of 8d13d32 says that a rack which is unlisted but attached is traced, and the test demanded that this time be cut off | `butNotIfItStayedAttachedWhileUnlistedFromBeforeTheWindow` has its history, and demands the whole window |
+| `LongWindowsTest` | The old one was wrong. Run alone, its first case allocates 74.9 MB against 4.4, or 17 times as much, with a limit of 15. Repeated, it takes 35.5 MB. So it passed only after other tests had loaded the classes | Not put back. The limit and sizes are the same |
+| K4's case in `SweepFaultsTest` | It still fails. `MissedSweepTest` covers only the time after a peer's first reply | `norDoesOneThatHasRestartedAndHeardNoPeer`, expected to fail |
+| Four tests of `AllowListEditsTest` and `MixedFiltersTest` | The old ones were wrong: each demanded a complete answer that its records do not decide. With the same counts and tables, other recorded packets give other causes, or a loss that goes on | Each history is there without packets, and must give the old causes and exactly one `unrecorded` switch. Beside it is the twin with the other packets |
+| C1133's script | Its replacement booted two nodes and had one device | `RestoredAndBootedTest.soAreTheDevicesThatItAddsAfterOneBootBesideADeadNode` has the script's faults and twelve devices. It checks the gaps' beginnings, and asks for no list. The script itself was run once more on real processes, and passed |
+
+The four without packets, and their twins, are `whichCountsAloneDoNotShowSinceOtherClientsMayHaveGivenUp` with `theSameCountsFitALossThatGoesOn`; `itsCountsAlsoFitAnotherPortWhoseClientsGaveUp`;
+`itsCountsAlsoFitThePortThatStaysShut`; and port 23 of `countsAloneDoNotTellWhetherItDoes` with `itIsOneIfTheQuarantinedHostAloneUsesItsPort`.
+
+## The judge's change after 183c517
+
+`SpellCheck.areAlike` (T1415) is sound. Its keys are the same, and two shares must agree to 1e-9 where they had to round alike at 1e-6. With the old judge, seed 27040110 fails on "0 of 0", though its loss had not changed for a whole second.
+It accepts more only where a rounding error had hidden a beginning. There the later beginning passes as well, which is K39's weakness.

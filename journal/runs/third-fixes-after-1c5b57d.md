@@ -47,6 +47,8 @@ L23 was judged only on paper. Not tried: K11, K12, K20, K23, C927, L70, W707, C2
 | As strict, with other values | `SettledChangesTest`, `PaceTest`, `RoutedPortsTest`, `NewsTest`, `CaseFabric` |
 | Not read | `ResentFeedTest`'s case of L1232, `FeedTest.aDevicesVeryFirstLine*`, and the judges of K35 and K38 to K40 |
 
+[A later review](review-of-weakened-tests.md#tests-that-changed-between-8d13d32-and-183c517) went through the weaker ones, and put their cases back.
+
 C975 left the known issues with no change of code. Two models agreed that the records cannot decide it, and a passing test replaces its script.
 
 ## Leads

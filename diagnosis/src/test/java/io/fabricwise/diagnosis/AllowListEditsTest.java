@@ -49,6 +49,18 @@ class AllowListEditsTest extends FilterCase {
     assertThat(whySince(5).missing()).containsExactly(new Missing("tor-2", Reason.UNRECORDED));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {33, 105})
+  void theSameCountsFitALossThatGoesOn(int trafficUntil) {
+    app.put(30, permit("new", 8080));
+    drop("tor-2", 1, 30, 200);
+    drop("tor-2", 30, trafficUntil, 0);
+    recordDenied(25, 1, 30);
+
+    assertConfirmed(whySince(5), SINGLE, deny);
+    assertThat(whySince(5).loss().ended()).isNull();
+  }
+
   @Test
   void andNotWithALaterOneThatNobodyUses() {
     app.put(30, permit("new", 8080));

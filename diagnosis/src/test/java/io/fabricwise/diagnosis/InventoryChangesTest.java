@@ -419,4 +419,17 @@ class InventoryChangesTest extends FilterCase {
 
     assertThat(ask("10.0.2.9", 5).window().since()).isEqualTo(instant(30));
   }
+
+  @Test
+  void butNotIfItStayedAttachedWhileUnlistedFromBeforeTheWindow() {
+    listTheOutsideAsRack99();
+    unlist(1, 2);
+    list(30, 2, rack(2), "tor-2");
+
+    Answer answer = ask("10.0.2.9", 5);
+
+    assertThat(answer.window().since()).isEqualTo(instant(5));
+    assertThat(answer.verdict()).isEqualTo(Verdict.NO_FAULT);
+    assertThat(answer.missing()).isEmpty();
+  }
 }

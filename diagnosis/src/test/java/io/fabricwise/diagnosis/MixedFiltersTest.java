@@ -93,18 +93,42 @@ class MixedFiltersTest extends FilterCase {
     return new LossList.Drop(Outcome.ACL_DENY, List.of(device), packets);
   }
 
-  @Test
-  void aNewListsLossEndsWithItsForgottenPermit() {
+  /** Returns the default deny. */
+  private RecordId forgetAPermitOfANewList() {
     RecordId deny = allow(20, FAR, 443);
     app.put(50, open(FAR, 22));
     drop(FAR, 0, 20, 0);
     drop(FAR, 20, 50, 400);
     drop(FAR, 50, 105, 0);
+    return deny;
+  }
+
+  @Test
+  void aNewListsLossEndsWithItsForgottenPermit() {
+    RecordId deny = forgetAPermitOfANewList();
     recordDenied(22, 20, 50);
 
     assertConfirmed(whySince(5), SINGLE, deny);
     assertThat(whySince(5).loss().ended()).isEqualTo(instant(50));
     assertThat(whySince(5).loss().headers()).containsExactly(PORT + 22);
+  }
+
+  @Test
+  void itsCountsAlsoFitAnotherPortWhoseClientsGaveUp() {
+    RecordId deny = forgetAPermitOfANewList();
+    assertUnrecorded(FAR, deny);
+
+    recordDenied(25, 20, 50);
+
+    assertConfirmed(whySince(5), SINGLE, deny);
+    assertThat(whySince(5).loss().ended()).isNull();
+  }
+
+  private void assertUnrecorded(String device, RecordId... causes) {
+    assertThat(whySince(5).causes())
+        .extracting(RootCause::vertex)
+        .containsExactlyInAnyOrder(causes);
+    assertThat(whySince(5).missing()).containsExactly(new Missing(device, Reason.UNRECORDED));
   }
 
   @Test
@@ -196,6 +220,23 @@ class MixedFiltersTest extends FilterCase {
 
     assertConfirmed(whySince(5), JOINT, deny, removal);
     assertThat(whySince(5).loss().ended()).isEqualTo(instant(50));
+  }
+
+  @Test
+  void itsCountsAlsoFitThePortThatStaysShut() {
+    RecordId deny = allow(0, FAR, 443, 22, 80);
+    RecordId removal = app.remove(20, open(FAR, 443));
+    RecordId other = app.remove(20, open(FAR, 80));
+    app.put(50, open(FAR, 443));
+    drop(FAR, 0, 20, 0);
+    drop(FAR, 20, 50, 500);
+    drop(FAR, 50, 105, 0);
+    assertUnrecorded(FAR, deny, removal);
+
+    recordDenied(80, 20, 50);
+
+    assertConfirmed(whySince(5), JOINT, deny, other);
+    assertThat(whySince(5).loss().ended()).isNull();
   }
 
   @Test
@@ -489,28 +530,28 @@ class MixedFiltersTest extends FilterCase {
 
   /** W1124. */
   @ParameterizedTest
-  @ValueSource(strings = {NEAR, FAR})
-  void itIsOneIfTheQuarantinedHostAloneUsesItsPort(String on) {
+  @CsvSource({NEAR + ", 443", FAR + ", 443", NEAR + ", 23"})
+  void itIsOneIfTheQuarantinedHostAloneUsesItsPort(String on, int port) {
     RecordId quarantine = app.put(20, quarantine(on));
-    RecordId deny = app.put(40, deny(FAR, 443));
+    RecordId deny = app.put(40, deny(FAR, port));
     drop(on, 0, 20, 0);
     drop(on, 20, 105, 100);
-    record(on, to(HOST, 443), Outcome.ACL_DENY, 20, 105);
+    record(on, to(HOST, port), Outcome.ACL_DENY, 20, 105);
 
     assertConfirmed(whySince(5), EACH_SUFFICIENT, quarantine, deny);
     assertConfirmed(whySince(60), EACH_SUFFICIENT, quarantine, deny);
   }
 
   /** W1266. */
-  @Test
-  void countsAloneDoNotTellWhetherItDoes() {
+  @ParameterizedTest
+  @ValueSource(ints = {443, 23})
+  void countsAloneDoNotTellWhetherItDoes(int port) {
     RecordId quarantine = app.put(20, quarantine(NEAR));
-    app.put(40, deny(FAR, 443));
+    app.put(40, deny(FAR, port));
     drop(NEAR, 0, 20, 0);
     drop(NEAR, 20, 105, 100);
 
-    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsExactly(quarantine);
-    assertThat(whySince(5).missing()).containsExactly(new Missing(NEAR, Reason.UNRECORDED));
+    assertUnrecorded(NEAR, quarantine);
   }
 
   @ParameterizedTest

@@ -229,6 +229,18 @@ class SweepFaultsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "K4", withExceptions = AssertionError.class)
+  void norDoesOneThatHasRestartedAndHeardNoPeer() throws Exception {
+    beginStory("away");
+    rig.node("c").up = false;
+    rig.sweep();
+
+    bringBack(rig.node("c"), Fault.KILL);
+
+    assertThat(look(rig.node("c"), version(1))).isNotEqualTo(Seen.SHOWN);
+  }
+
+  @Test
   void aNodeWhoseLedgerIsDamagedLearnsOfTheSweepFromItsPeers() throws Exception {
     sweepUntil(Call.Decide.class, "a", (_, _) -> rig.node("c").up = false);
     goOnWithoutIt();

@@ -7,18 +7,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.generator.Judge.Grade;
 import io.fabricwise.simulator.generator.Judge.Ruling;
 import io.fabricwise.simulator.run.VirtualRun;
+import io.fabricwise.simulator.run.check.CountedShares;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.simulator.scenario.Span;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Spoils a right answer in one place at a time, to see the judge notice. */
 class JudgeTest {
@@ -74,6 +78,22 @@ class JudgeTest {
 
     assertThat(rule(HALVES_IN_TURN, _ -> {})).isEqualTo(new Ruling(Grade.RIGHT, ""));
     assertThat(ruling.reason()).startsWith("loss: began at 1, not 3");
+  }
+
+  /** The judge lets this share pass. */
+  @Test
+  @ExpectedToFail(value = "W1321", withExceptions = AssertionError.class)
+  void aShareIsCountedFromItsOwnBeginningThoughAnotherOutageEndedSince() throws IOException {
+    var run = new VirtualRun(HALVES_IN_TURN);
+    run.playUntil(12);
+
+    Loss loss = GeneratorTest.why(run.history(), run.question(0, 1, new Span(0, 12))).loss();
+
+    double least = loss.shareBounds() == null ? loss.share() : loss.shareBounds().least();
+    assertThat(
+            new CountedShares(run.happenings(), 0, 1)
+                .between(new Span(3, 4), new Span(10, 12), drop -> drop.dstHost() >= 128))
+        .anyMatch(count -> count.isWithin(least, loss.share()));
   }
 
   @Test

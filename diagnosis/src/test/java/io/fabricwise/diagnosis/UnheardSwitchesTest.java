@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.Gaps;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
@@ -20,6 +21,7 @@ import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Reason;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,37 @@ class UnheardSwitchesTest {
     }
     fabric.derive(SPINE, TinyFabric.member(2, "agg-1-0"), ANNOUNCED);
     fabric.add(SPINE, Op.RESTATED, Gaps.RESTATED, null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "40, true", "2, false", "40, false"})
+  void aStandingDiscardDoesNotExplainWhatFellToItInAGap(int since, boolean coverWent) {
+    fabric = new TinyFabric(0);
+    RecordId line = fabric.addLine(11);
+    Tuple cover = route("pinned", Prefix.parse("10.0.2.0/25"), "group", "to-2");
+    List<Tuple> table = new ArrayList<>(List.of(ROUTE, DISCARD, cover));
+    fabric.derive(SPINE, cover, line);
+    RecordId discards = fabric.addLine(10);
+    fabric.derive(SPINE, DISCARD, discards);
+    fabric.at(20).silence(SPINE);
+    if (coverWent) {
+      fabric.at(22).removeLine(11);
+      table.remove(cover);
+    }
+    fabric.at(25).restart(SPINE, 20);
+    for (String peer : List.of("agg-0-0", "agg-1-0")) {
+      fabric.insert(SPINE, Tuple.of("link", Map.of("peer", peer), Map.of()), Source.INVENTORY);
+    }
+    fabric.derive(SPINE, TinyFabric.member(2, "agg-1-0"), ANNOUNCED);
+    table.forEach(
+        it ->
+            fabric.derive(
+                SPINE, it, it.equals(ROUTE) ? ANNOUNCED : it.equals(cover) ? line : discards));
+    fabric.add(SPINE, Op.RESTATED, Gaps.RESTATED, null);
+
+    Answer answer = why(fabric.through(110), since, 55);
+
+    assertThat(answer.missing().contains(UNHEARD)).isEqualTo(coverWent || since < 20);
   }
 
   @Test

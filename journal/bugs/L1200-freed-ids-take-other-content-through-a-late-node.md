@@ -13,7 +13,7 @@ The replica only withholds its vote. A peer that still has the stubs takes the b
 **Not taken.**
 - A final refusal. The peer may have written the batch's later mark, and would spread what had been refused.
 - Acknowledging it as a resend. The list also names incarnations that stay, so a replica that is only behind would acknowledge a conflict.
-- Applying the rule to a peer's tail, which may have been acknowledged.
+- Applying the rule to a peer's tail, which may have been acknowledged. The round that locks one met it all the same: [C1517](C1517-failed-write-of-a-freed-incarnation-stops-sweeps.md).
 
 **Test.** `FreedIdsTest`, which showed the other content without the fix.
 

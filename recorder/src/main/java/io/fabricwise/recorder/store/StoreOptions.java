@@ -38,6 +38,9 @@ public record StoreOptions(
   /** Each stream takes heap for as long as it is kept, however little it holds. */
   public static final long MAX_STREAMS = HEAP / (8 << 10);
 
+  /** How many of the streams that it has freed a node remembers. */
+  public static final long MOST_FREED_REMEMBERED = MAX_STREAMS / 2;
+
   public static final StoreOptions DEFAULTS =
       new StoreOptions(
           Disk.LOCAL,

@@ -98,8 +98,19 @@ public final class SweptCopies {
 
   /** The seqs of the stubs in each of the device's streams. */
   public Map<StreamId, Roaring64NavigableMap> stubs(String device) throws IOException {
+    return stubsOf(stateOf(device));
+  }
+
+  /** Likewise in one stream, if it is here. */
+  public Map<StreamId, Roaring64NavigableMap> stubs(StreamId id) throws IOException {
+    StoredStream stream = registry.find(id);
+    return stubsOf(stream == null ? List.of() : List.of(stream));
+  }
+
+  private static Map<StreamId, Roaring64NavigableMap> stubsOf(List<StoredStream> streams)
+      throws IOException {
     Map<StreamId, Roaring64NavigableMap> stubs = new TreeMap<>();
-    for (StoredStream stream : stateOf(device)) {
+    for (StoredStream stream : streams) {
       if (stream.swept().level().time() > 0) {
         stubs.put(stream.id(), StateScan.stubs(stream.view()));
       }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -39,7 +40,14 @@ final class StubComparison {
     this.ageing = ageing;
   }
 
+  /** With those of freed streams, which a peer that was away may still hold whole. */
   Call.Stubs.Reply stubs(List<String> devices) throws IOException {
+    Call.Stubs.Reply reply = heldStubs(devices);
+    reply.stubs().addAll(ageing.freedStubs(Set.copyOf(devices)));
+    return reply;
+  }
+
+  private Call.Stubs.Reply heldStubs(List<String> devices) throws IOException {
     Call.Stubs.Reply reply =
         new Call.Stubs.Reply(new RecordSet(), new TreeMap<>(), new TreeSet<>());
     for (String device : devices) {
@@ -116,7 +124,7 @@ final class StubComparison {
   /** Returns the stubs that were here before. */
   private RecordSet takeOn(List<Call.Stubs.Reply> replies, List<String> devices)
       throws IOException {
-    RecordSet own = stubs(devices).stubs();
+    RecordSet own = heldStubs(devices).stubs();
     RecordSet more = new RecordSet();
     Map<String, Taken> taken = new TreeMap<>();
     for (Call.Stubs.Reply reply : replies) {

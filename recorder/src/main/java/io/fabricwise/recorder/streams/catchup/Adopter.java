@@ -87,6 +87,9 @@ public final class Adopter {
   }
 
   Rest adopt(Copy copy, Tail votes) {
+    if (replica.freed().outdates(copy.getHead())) {
+      return Rest.NOTHING;
+    }
     long withdrawals = replica.withdrawals();
     if (!StreamEnd.NONE.covers(StreamEnd.confirmed(copy.getHead())) && !adoptConfirmed(copy)) {
       return Rest.MORE;

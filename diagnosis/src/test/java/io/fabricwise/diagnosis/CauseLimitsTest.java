@@ -7,6 +7,7 @@ import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static io.fabricwise.model.answer.CauseRelation.EACH_SUFFICIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
@@ -27,6 +28,24 @@ class CauseLimitsTest extends CauseCase {
     fabric.derive("tor-2", deny(rack(2), 0), fabric.at(30).addLine(50));
 
     assertThat(why().causes()).extracting(RootCause::vertex).contains(bug);
+  }
+
+  @Test
+  @ExpectedToFail(value = "C1485", withExceptions = AssertionError.class)
+  void manyDeniesBehindPinnedRoutesAreNamedCompletely() {
+    RecordId[] denies = new RecordId[12];
+    for (int i = 0; i < denies.length; i++) {
+      Prefix host = Prefix.parse("10.0.2." + (i + 1) + "/32");
+      String agg = "agg-0-" + i % 2;
+      Tuple pin = TinyFabric.route("pinned", host, "next", agg);
+      fabric.derive("tor-0", pin, fabric.at(3).addLine(20 + i));
+    }
+    for (int i = 0; i < denies.length; i++) {
+      denies[i] = fabric.at(10).addLine(40 + i);
+      fabric.derive("agg-0-" + i % 2, deny(Prefix.parse("10.0.2." + (i + 1) + "/32"), 0), denies[i]);
+    }
+
+    assertComplete(why(), EACH_SUFFICIENT, denies);
   }
 
   @Test

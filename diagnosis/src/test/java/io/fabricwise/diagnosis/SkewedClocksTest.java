@@ -16,7 +16,9 @@ import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Reason;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -170,5 +172,52 @@ class SkewedClocksTest extends FilterCase {
     assertThat(answer.possible()).extracting(RootCause::vertex).containsExactly(edit);
     assertThat(answer.complete()).isFalse();
     assertThat(new Diagnoser().explain(fabric.history, entry.toString()).complete()).isFalse();
+  }
+
+  /** W1507. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0.02, true", "0, false", "0.02, false"})
+  void whatADeploySetsOffIsNotPutDownToAnOlderChangeBecauseTheAppsClockIsAhead(
+      double ahead, boolean withdraws) {
+    String idle = FILTERS.replace(", P, A).", ", P, A), R < 200.");
+    RuleApp app = new RuleApp(fabric, withdraws ? FILTERS : idle, false, true);
+    app.put(0, withdraws ? permit("all", 0) : DENY);
+    app.put(0, filter("default", 1, 0, withdraws ? "deny" : "permit"));
+    fabric.slowClock("app", -ahead);
+    RecordId deploy = app.deploy(50, "1.1", withdraws ? idle : FILTERS);
+
+    Answer answer = whySince(5);
+    assertThat(Stream.concat(answer.causes().stream(), answer.possible().stream()))
+        .extracting(RootCause::vertex)
+        .containsOnlyOnce(deploy);
+    assertThat(answer.trigger().vertex().equals(deploy)).isEqualTo(ahead == 0);
+    assertThat(answer.missing())
+        .isEqualTo(ahead == 0 ? List.of() : List.of(new Missing("app", Reason.UNRECORDED)));
+  }
+
+  /** W1508. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.02})
+  void aLinksReturnIsNoCertainOutageIfTwoCitationsInARowMayMeanIt(double ahead) {
+    Tuple usable = Tuple.of("usable", Map.of("spine", "spine-0-0"), Map.of());
+    Tuple member = TinyFabric.member(2, "spine-0-0");
+    Cause byApp = new Cause.ByKey("app", usable.key());
+    Cause byMonitor =
+        new Cause.ByKey(
+            "monitor", Tuple.Key.of("link_down", Map.of("a", "spine-0-0", "b", "agg-1-0")));
+    Tuple cable = Tuple.of("cable", Map.of("spine", "spine-0-0"), Map.of());
+    RecordId wired = fabric.at(1).insert("inventory", cable, Source.INVENTORY);
+    fabric.derive("app", usable, wired);
+    fabric.at(20).link(Op.INSERT, "spine-0-0", "agg-1-0");
+    fabric.at(20.002).underive("app", usable, byMonitor);
+    fabric.at(20.005).underive("agg-0-0", member, byApp);
+    RecordId up = fabric.at(80 + ahead).link(Op.DELETE, "spine-0-0", "agg-1-0");
+    fabric.at(80.002 + ahead / 2).derive("app", usable, byMonitor, wired);
+    fabric.at(80.005).derive("agg-0-0", member, byApp, wired);
+
+    Answer answer = whySince(5);
+    assertThat(answer.complete()).isEqualTo(ahead == 0);
+    assertThat(answer.possible().stream().map(RootCause::vertex))
+        .isEqualTo(ahead == 0 ? List.of() : List.of(up));
   }
 }

@@ -356,6 +356,16 @@ public final class Ancestry {
     return new Proof(all.stream().map(Node::vertex).toList(), List.copyOf(missing), ambiguous);
   }
 
+  /** The versions that a record may have cited instead. Its {@link #causes} must have been read. */
+  public Stream<StateRecord> rivalsOfCauses(StateRecord record) {
+    return record.causes().stream()
+        .flatMap(
+            cause ->
+                cause instanceof Cause.ByKey key
+                    ? rivals.getOrDefault(new Cited(key, record.id()), List.of()).stream()
+                    : Stream.of());
+  }
+
   private void noteDoubts(
       StateRecord record, SetMultimap<RecordId, StateRecord> ambiguous, Set<Missing> missing) {
     for (Cause cause : record.causes()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Ancestry.Link;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
 import io.fabricwise.model.Cause;
@@ -69,6 +70,35 @@ public final class Origins {
     }
     return new Known<>(
         Ancestry.found(links).stream().distinct().sorted(StateRecord.ORDER).toList(), lacks);
+  }
+
+  /** The same ends, and those that any other reading of the citations on the way would give. */
+  public static List<StateRecord> byAnyReading(Ancestry ancestry, Collection<StateRecord> records) {
+    Set<RecordId> followed = new HashSet<>();
+    List<StateRecord> ends = new ArrayList<>();
+    Collection<StateRecord> starts = records;
+    while (!starts.isEmpty()) {
+      List<StateRecord> rivals = new ArrayList<>();
+      BiConsumer<StateRecord, StateRecord> noteRivals =
+          (effect, trigger) ->
+              ancestry
+                  .rivalsOfCauses(effect)
+                  .filter(rival -> mayHaveSetOff(rival, effect, trigger))
+                  .filter(rival -> followed.add(rival.id()))
+                  .forEach(rivals::add);
+      ends.addAll(Ancestry.found(climb(ancestry, starts, noteRivals).values()));
+      starts = rivals;
+    }
+    return ends.stream().distinct().sorted(StateRecord.ORDER).toList();
+  }
+
+  /** Another version of the trigger may have, and so may a new rule if the trigger is old. */
+  private static boolean mayHaveSetOff(StateRecord rival, StateRecord effect, StateRecord trigger) {
+    return (rival.device().equals(trigger.device())
+            && rival.tuple().key().equals(trigger.tuple().key()))
+        || (isCode(rival)
+            && rival.time() > trigger.time()
+            && trigger.time() <= effect.time() - Durations.CLOCK_SKEW);
   }
 
   /** When the first of the changes behind these records was made, if any was. */

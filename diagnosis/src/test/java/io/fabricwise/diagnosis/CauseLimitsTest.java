@@ -42,7 +42,8 @@ class CauseLimitsTest extends CauseCase {
     }
     for (int i = 0; i < denies.length; i++) {
       denies[i] = fabric.at(10).addLine(40 + i);
-      fabric.derive("agg-0-" + i % 2, deny(Prefix.parse("10.0.2." + (i + 1) + "/32"), 0), denies[i]);
+      fabric.derive(
+          "agg-0-" + i % 2, deny(Prefix.parse("10.0.2." + (i + 1) + "/32"), 0), denies[i]);
     }
 
     assertComplete(why(), EACH_SUFFICIENT, denies);

@@ -16,6 +16,6 @@ On real routers the script's answer is now incomplete, and names the port. Once 
 
 **Test.** `FormerRoutesTest`.
 
-**Cost.** A server that is retired from behind such a route keeps answers incomplete until `adapter kernel` is restarted, or `--harmless` names the entry. The route had made them incomplete before, unless it was called harmless. Each listing's routes are parsed once more.
+**Cost.** A server that is retired from behind such a route keeps answers incomplete until its port is removed ([N1546](N1546-removed-guest-left-answers-incomplete.md)), `adapter kernel` is restarted, or `--harmless` names the entry. The route had made them incomplete before, unless it was called harmless. Each listing's routes are parsed once more.
 
 **What is left.** A route that goes before the adapter has seen its server answer, as before it starts. `no_fault` states that as assumed, and the test's last case is expected to fail.

@@ -16,7 +16,8 @@ final class Assumptions {
     if (hasRacks) {
       texts.add("no other machine answers for a server's address");
       texts.add("no server's port or gateway went before `adapter kernel` was started");
-      texts.add("no route to a server's port went before that server was seen to answer there");
+      texts.add(
+          "no route to a server's port went with that port, or before that server was seen to answer there");
     }
     return texts.stream().map(Caveats::assumed).toList();
   }

@@ -25,7 +25,7 @@ final class BridgePorts {
   private static final Pattern PORT =
       Pattern.compile("\\d+: ([^\\s:@]+).* (mtu \\d+) master (\\S+) state (\\S+)[^\\\\]*(.*)");
   private static final Pattern CABLED = Pattern.compile("^\\d+: ([^\\s:@]+)\\S* <\\S*LOWER_UP");
-  private static final Pattern INTERFACE = Pattern.compile("^\\d+: ([^\\s:@]+)(?:@([^\\s:]+))?: ");
+  static final Pattern INTERFACE = Pattern.compile("^\\d+: ([^\\s:@]+)(?:@([^\\s:]+))?: ");
   private static final Pattern SETTING = Pattern.compile("\\w+ (on|off)\\b");
 
   private record Port(

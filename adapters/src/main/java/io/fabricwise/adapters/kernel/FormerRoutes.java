@@ -7,11 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /**
  * Remembers the hosts that answered behind a route which no probe takes. Once that is deleted they
  * fall to a wider one, and the listing is a healthy rack's. A route behind which nobody answered is
- * not remembered, so that deleting a wrong one is a repair.
+ * not remembered, so that deleting a wrong one is a repair. A port that is removed takes its hosts
+ * with it, as a guest's does.
  */
 final class FormerRoutes {
   private static final int REMEMBERED = 10_000;
@@ -28,7 +30,7 @@ final class FormerRoutes {
   private final SequencedMap<Prefix, Place> seen = new LinkedHashMap<>();
 
   /** Notes where hosts are now, and returns a selective entry for each route that has left some. */
-  List<Tuple> left(List<Host> hosts, RoutedPorts routes) {
+  List<Tuple> left(List<Host> hosts, RoutedPorts routes, Predicate<String> isRemoved) {
     for (Host host : hosts) {
       Place was = seen.get(host.address());
       // What is only remembered of another port may be older than the host's move.
@@ -40,6 +42,7 @@ final class FormerRoutes {
             .ifPresent(route -> seen.put(host.address(), new Place(route.prefix(), host.port())));
       }
     }
+    seen.values().removeIf(place -> isRemoved.test(place.port()));
     while (seen.size() > REMEMBERED) {
       seen.pollFirstEntry();
     }
@@ -58,7 +61,7 @@ final class FormerRoutes {
 
   private static Tuple entry(Place was) {
     String text =
-        "a host in %s last answered on %s, where its route no longer leads"
+        "a host in %s last answered on dev %s, where its route no longer leads"
             .formatted(was.route(), was.port());
     return Caveats.selective(text, text, Map.of("prefix", was.route()));
   }

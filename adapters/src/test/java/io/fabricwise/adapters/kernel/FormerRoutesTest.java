@@ -22,7 +22,7 @@ class FormerRoutesTest {
   private static final String TO_B = "10.1.1.128/25 dev b";
   private static final String DELETED = "";
   private static final String LEFT_B =
-      "a host in 10.1.1.128/25 last answered on b, where its route no longer leads";
+      "a host in 10.1.1.128/25 last answered on dev b, where its route no longer leads";
 
   private final FormerRoutes former = new FormerRoutes();
 
@@ -57,6 +57,18 @@ class FormerRoutesTest {
     assertThat(look(DELETED, host(130, "a", "REACHABLE"), host(131, "a", "STALE"))).hasSize(1);
     assertThat(look(DELETED, host(131, "a", "REACHABLE"))).isEmpty();
     assertThat(look(DELETED, host(130, "b", "STALE"))).isEmpty();
+  }
+
+  /** N1546. */
+  @Test
+  void orUntilTheirPortIsRemoved() {
+    look(TO_B, host(130, "b", "REACHABLE"));
+    String withB = "== XDP\n2: a: <UP> mtu 1500\n3: b@if2: <BROADCAST> mtu 1500";
+
+    assertThat(look(DELETED, withB)).hasSize(1);
+    assertThat(look(DELETED, "== XDP\n2: a: <UP> mtu 1500\n== failed")).hasSize(1);
+    assertThat(look(DELETED, "== XDP\n2: a: <UP> mtu 1500")).isEmpty();
+    assertThat(look(DELETED, withB)).as("another guest's port of that name").isEmpty();
   }
 
   @Test

@@ -12,8 +12,9 @@ class AskerClocksTest {
   private static final InetAddress ONE = InetAddress.ofLiteral("192.0.2.1");
   private static final InetAddress OTHER = InetAddress.ofLiteral("192.0.2.2");
 
-  private final AskerClocks clocks = new AskerClocks();
   private long now = 100 * HOUR;
+  private long stepped;
+  private final AskerClocks clocks = new AskerClocks(() -> now - stepped);
 
   @Test
   void aClockThatIsRightOrSlowAndARequestThatWasDelayedCostNothing() {
@@ -37,9 +38,33 @@ class AskerClocksTest {
   void aFreezeShowsToAFastClockToo() {
     waitOf(ONE, HOUR);
     now += HOUR;
+    assertThat(waitOf(ONE, HOUR)).isZero();
+
+    assertThat(waitOf(ONE, HOUR + 20 * SECOND)).isEqualTo(4 * SECOND);
+  }
+
+  @Test
+  void andToOneThatHasSinceBeenSetRight() {
+    waitOf(ONE, HOUR);
+    now += HOUR;
+    assertThat(waitOf(ONE, 10 * SECOND)).isEqualTo(4 * SECOND);
+    now += HOUR;
     assertThat(waitOf(ONE, 10 * SECOND)).isZero();
+    assertThat(waitOf(ONE, 30 * SECOND)).isEqualTo(4 * SECOND);
+    now += HOUR;
+    assertThat(waitOf(ONE, 0)).isZero();
 
     assertThat(waitOf(ONE, 30 * SECOND)).isEqualTo(4 * SECOND);
+  }
+
+  /** W1545. */
+  @Test
+  void aSecondFreezeShowsOnceClusterTimeHasMadeUpForTheFirst() {
+    waitOf(ONE, 10 * SECOND);
+    stepped += 10 * SECOND;
+    now += HOUR;
+
+    assertThat(waitOf(ONE, 10 * SECOND)).isEqualTo(4 * SECOND);
   }
 
   @Test

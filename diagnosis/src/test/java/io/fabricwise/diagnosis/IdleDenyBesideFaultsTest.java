@@ -11,10 +11,13 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Outcome;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +75,34 @@ class IdleDenyBesideFaultsTest extends FilterCase {
 
     assertConfirmed(answer, SINGLE, guilty);
     assertThat(answer.loss().ended()).isEqualTo(instant(50));
+    assertThat(answer.loss().share()).isEqualTo(1.0);
+  }
+
+  /** W1560. */
+  @ParameterizedTest
+  @CsvSource({"tor-0, true", "tor-2, true", "tor-0, false", "tor-2, false"})
+  void itLeavesTheShareOfALinkFailure(String on, boolean takenBack) {
+    RecordId failure = fabric.at(20).link(Op.INSERT, "tor-0", "agg-0-1");
+    app.put(45, deny(on, 23));
+    if (takenBack) {
+      app.remove(60, deny(on, 23));
+    }
+    drop(on, 0, 20, 0);
+    loseHalfAtADeadLink(20);
+
+    Answer answer = whySince(5);
+
+    assertThat(answer.causes()).map(RootCause::vertex).containsExactly(failure);
+    assertThat(answer.loss())
+        .extracting(Loss::share, Loss::evidence, Loss::at)
+        .containsExactly(0.5, Loss.Evidence.OBSERVED, List.of("tor-0"));
+  }
+
+  private void loseHalfAtADeadLink(int from) {
+    for (int second = from; second < 105; second++) {
+      fabric.traffic(second, 1_000, 500);
+      fabric.count("tor-0", second, Outcome.DEAD_NEXT_HOP, 500);
+    }
   }
 
   /** W1501. */
@@ -109,10 +140,7 @@ class IdleDenyBesideFaultsTest extends FilterCase {
     app.put(10, hole("tor-2", rack(2).host(200)));
     RecordId failure = fabric.at(30).link(Op.INSERT, "tor-0", "agg-0-1");
     drop("tor-0", 0, 30, 0);
-    for (int second = 30; second < 105; second++) {
-      fabric.traffic(second, 1_000, 500);
-      fabric.count("tor-0", second, Outcome.DEAD_NEXT_HOP, 500);
-    }
+    loseHalfAtADeadLink(30);
 
     Answer answer = whySince(5);
 

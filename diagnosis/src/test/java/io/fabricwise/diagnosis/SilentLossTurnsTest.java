@@ -90,6 +90,23 @@ class SilentLossTurnsTest {
     assertThat(answer.missing()).map(Missing::device).containsExactly("tor-2");
   }
 
+  /** W1561. */
+  @Test
+  void aSwitchThatJoinedAndLeftUnheardDoesNotDateTheLoss() {
+    for (int second = 0; second < 60; second++) {
+      long first = second >= 12 ? 1_000 : 0;
+      long other = second >= 27 && second < 42 ? 1_000 : 0;
+      fabric.traffic(second, 5_000, 5_000 - first - other);
+      fabric.transit("agg-0-0", second, 2_500, 2_500 - first);
+      fabric.transit("agg-0-1", second, 2_500, 2_500 - other);
+    }
+    History history = Withheld.gap(fabric.through(300), "agg-0-1", COUNTS, 32, 49);
+
+    Loss loss = new Diagnoser().why(history, WHY.during(instant(43), instant(49))).loss();
+
+    assertThat(loss.began()).isIn(instant(12), null);
+  }
+
   @Test
   void aSecondSwitchBeginsAnotherSpell() {
     send(0, 5, 0, 0);

@@ -86,12 +86,23 @@ final class HeaderUse {
    */
   private boolean routineEntriesDroppedNone(List<Outage> own) {
     HeaderClass some = own.getFirst().headerClass();
-    Set<Site> sites =
-        routineBlocks(some).stream()
-            .flatMap(List::stream)
-            .map(Branch::site)
-            .collect(Collectors.toSet());
-    return counted(own, some.headers(), sites::contains).value() == Use.UNUSED;
+    return counted(own, some.headers(), routineSites(some)::contains).value() == Use.UNUSED;
+  }
+
+  /** Whether an outage of an unused class is such a wider fault's, and may have lost packets. */
+  boolean isOfAWiderFault(Outage outage) {
+    HeaderClass some = outage.headerClass();
+    Set<Site> sites = routineSites(some);
+    return Outages.lost(some, outage.from()).stream().map(Branch::site).noneMatch(sites::contains)
+        && !lostIn(outage).map(Branch::site).allMatch(sites::contains)
+        && !counted(List.of(outage), some.headers()).lacks().isEmpty();
+  }
+
+  private Set<Site> routineSites(HeaderClass some) {
+    return routineBlocks(some).stream()
+        .flatMap(List::stream)
+        .map(Branch::site)
+        .collect(Collectors.toSet());
   }
 
   /**

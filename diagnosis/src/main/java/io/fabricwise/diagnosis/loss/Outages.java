@@ -80,7 +80,13 @@ public final class Outages {
       all.addAll(shown(timelines.getLast()));
     }
     all.sort(Outage.BY_END);
-    all.forEach(it -> (isUnused(it.headerClass()) && !leavesNothing(it) ? unused : faults).add(it));
+    all.forEach(it -> (isHarmless(it) ? unused : faults).add(it));
+  }
+
+  private boolean isHarmless(Outage outage) {
+    return isUnused(outage.headerClass())
+        && !leavesNothing(outage)
+        && !headerUse.isOfAWiderFault(outage);
   }
 
   /** Whether filters, each of which may be routine, shut all that is asked about while it lasts. */

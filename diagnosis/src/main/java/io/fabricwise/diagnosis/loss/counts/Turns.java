@@ -57,6 +57,10 @@ final class Turns {
     }
     List<Interval> after = all.subList(all.indexOf(own.getLast()) + 1, all.size());
     List<String> others = othersIn(after, place, own);
+    if (!others.isEmpty() || run.places.size() > 1) {
+      // Cut or not, it may have been mended where its counts are unknown.
+      lacks.addAll(unknown(List.of(place), after));
+    }
     if (!others.isEmpty()) {
       int start =
           others.stream()
@@ -64,7 +68,6 @@ final class Turns {
               .mapToInt(all::indexOf)
               .reduce(all.size() - after.size(), Math::min);
       long began = start == 0 ? run.began() : all.get(start).from;
-      lacks.addAll(unknown(List.of(place), after));
       lacks.addAll(unknown(others, all.subList(0, start)));
       long first = own.getFirst().equals(all.getFirst()) ? run.began() : own.getFirst().from;
       return List.of(

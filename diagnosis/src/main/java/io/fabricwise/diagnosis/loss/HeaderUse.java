@@ -98,7 +98,7 @@ final class HeaderUse {
         && !counted(List.of(outage), some.headers()).lacks().isEmpty();
   }
 
-  private Set<Site> routineSites(HeaderClass some) {
+  Set<Site> routineSites(HeaderClass some) {
     return routineBlocks(some).stream()
         .flatMap(List::stream)
         .map(Branch::site)

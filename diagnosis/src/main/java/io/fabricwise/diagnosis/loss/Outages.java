@@ -61,6 +61,7 @@ public final class Outages {
   private final List<Outage> all = new ArrayList<>();
   private final List<Outage> faults = new ArrayList<>();
   private final List<Outage> unused = new ArrayList<>();
+  private final Set<Site> idleSites = new HashSet<>();
   private final Supplier<List<Outage>> unusedBefore = Suppliers.memoize(this::findUnusedBefore);
 
   Outages(Scope scope, Ancestry ancestry, Scope.Span span, RecordedForwarding.Passing passing) {
@@ -81,6 +82,24 @@ public final class Outages {
     }
     all.sort(Outage.BY_END);
     all.forEach(it -> (isHarmless(it) ? unused : faults).add(it));
+    findIdleSites();
+  }
+
+  /**
+   * A wider fault's outage of an unused class does not make that class's own filters part of it.
+   */
+  private void findIdleSites() {
+    Map<Boolean, List<Outage>> byWidth =
+        faults.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    it -> isUnused(it.headerClass()) && headerUse.isOfAWiderFault(it)));
+    byWidth
+        .getOrDefault(true, List.of())
+        .forEach(it -> idleSites.addAll(headerUse.routineSites(it.headerClass())));
+    byWidth.getOrDefault(false, List.of()).stream()
+        .flatMap(it -> it.headerClass().segments().stream())
+        .forEach(segment -> idleSites.removeAll(segment.fate().sites()));
   }
 
   private boolean isHarmless(Outage outage) {
@@ -317,8 +336,10 @@ public final class Outages {
   }
 
   public Spell spell(List<Outage> some) {
+    RecordedForwarding.Passing leftOut =
+        (path, site, time) -> idleSites.contains(site) || passing.includes(path, site, time);
     return spells.computeIfAbsent(
-        List.copyOf(some), own -> Spell.of(own, scope.paths(), passing, since, until));
+        List.copyOf(some), own -> Spell.of(own, scope.paths(), leftOut, since, until));
   }
 
   /**
@@ -427,7 +448,7 @@ public final class Outages {
       HeaderSet spared = timeline.headersBut(charged);
       Set<Site> its = sites(Spell.without(others, timeline.lostAt(time)));
       for (Branch branch : timeline.lostAt(time)) {
-        if (its.contains(branch.site())) {
+        if (its.contains(branch.site()) && !idleSites.contains(branch.site())) {
           branches.addAll(
               Spell.without(older.contains(branch.site()) ? others : spared, List.of(branch)));
         }

@@ -2,19 +2,22 @@ package io.fabricwise.diagnosis.answer;
 
 import com.google.common.collect.Streams;
 import io.fabricwise.diagnosis.loss.Incidents.Explained;
+import io.fabricwise.diagnosis.loss.tables.HeardOrder;
 import io.fabricwise.diagnosis.loss.tables.Origins;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.RootCause;
-import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import java.util.Collections;
 import java.util.List;
@@ -32,18 +35,86 @@ import java.util.stream.Stream;
  * @param explainer explains the spell at one of its moments
  */
 record BeforeRepairs(
-    History history,
+    Marks history,
     Ancestry ancestry,
     Spell spell,
     StateRecord repair,
     long until,
     LongFunction<Known<Explained>> explainer) {
 
-  Known<Explained> explain(Known<Explained> last) {
-    Known<Explained> found = beforeAll(last).orElseGet(() -> beforeTheLast(last));
+  /**
+   * @param lastWhole the last moment before the repair first altered the loss
+   */
+  Known<Explained> explain(long lastMoment, long lastWhole) {
+    Known<Explained> found =
+        asHeardFromOutside(lastWhole).orElseGet(() -> from(explainer.apply(lastMoment)));
     return found.lacks().isEmpty() && leavesOutWhatCameBack(found.value().findings())
         ? new Known<>(found.value(), inFlight(found))
         : found;
+  }
+
+  /**
+   * Where switches are watched from outside, a half-applied repair shows only the order in which
+   * they were heard. It is not searched if the loss had settled before, and stayed as it was until
+   * the repair of its causes came.
+   */
+  private Optional<Known<Explained>> asHeardFromOutside(long lastWhole) {
+    long before = repair.time() - 1;
+    if (lastWhole < before
+        || spell.at(before).isEmpty()
+        || spell.steadySince(lastWhole) > before
+        || !isWatchedFromOutside()) {
+      return Optional.empty();
+    }
+    long moment = firstToComeBack(spell.steadySince(lastWhole)) - 1;
+    Known<Explained> then = explainer.apply(moment);
+    Known<Explained> found = beforeAll(then).orElse(then);
+    Findings findings = found.value().findings();
+    // Of failures that each suffice, one that came back first had no part in the loss's end.
+    boolean mayHaveMore = moment < before && findings.relation() == CauseRelation.EACH_SUFFICIENT;
+    return Optional.of(found)
+        .filter(_ -> found.lacks().isEmpty() && !mayHaveMore && isRepaired(findings));
+  }
+
+  private boolean isWatchedFromOutside() {
+    return HeardOrder.isWatchedFromOutside(
+        history, spell.last().branch().last().device(), spell.ended() - 1);
+  }
+
+  /** When the repair was made, or a link that came back just before it did. */
+  private long firstToComeBack(long after) {
+    if (!Origins.isRecovery(repair)) {
+      return repair.time();
+    }
+    long since = Math.max(after, repair.time() - Durations.TRANSIENT);
+    Read.Select events =
+        new Read.Select(
+            repair.device(), repair.tuple().relation(), KeyFilter.ALL, since, repair.time());
+    return history.read(events).items().stream()
+        .filter(event -> event.time() > since && Origins.isRecovery(event))
+        .mapToLong(StateRecord::time)
+        .reduce(repair.time(), Math::min);
+  }
+
+  /** Whether the repair took back what it had to. The lines of one commit have one time. */
+  private boolean isRepaired(Findings findings) {
+    return Repairs.made(history, ancestry, findings, until).isPresent()
+        && findings.causes().stream()
+            .flatMap(cause -> undoing(cause).stream())
+            .anyMatch(undoing -> undoing.time() == repair.time());
+  }
+
+  private Known<Explained> from(Known<Explained> last) {
+    Findings findings = last.value().findings();
+    boolean blurred =
+        hasMoved(findings)
+            || isInFlight(last)
+            || !passing(findings).isEmpty()
+            || findings.takenBack().size() > 1;
+    return Optional.of(last)
+        .filter(_ -> blurred)
+        .flatMap(this::beforeAll)
+        .orElseGet(() -> beforeTheLast(last));
   }
 
   /**
@@ -73,14 +144,6 @@ record BeforeRepairs(
   private Optional<Known<Explained>> beforeAll(Known<Explained> last) {
     Findings findings = last.value().findings();
     boolean moved = hasMoved(findings);
-    boolean blurred =
-        moved
-            || isInFlight(last)
-            || !passing(findings).isEmpty()
-            || findings.takenBack().size() > 1;
-    if (!blurred) {
-      return Optional.empty();
-    }
     Known<Explained> earlier = beforeTheFirst(last, this::signsOfAnyRepair);
     if (!accountsFor(earlier, findings)) {
       // Some other candidate was taken back while the loss was still taking shape.
@@ -200,7 +263,11 @@ record BeforeRepairs(
         !isInFlight(earlier)
             && Set.copyOf(earlier.value().findings().causes())
                 .equals(Set.copyOf(findings.causes()));
-    return slow || agrees ? earlier : last;
+    boolean standsIn =
+        findings.causes().isEmpty()
+            && isWatchedFromOutside()
+            && isRepaired(earlier.value().findings());
+    return slow || agrees || standsIn ? earlier : last;
   }
 
   /**

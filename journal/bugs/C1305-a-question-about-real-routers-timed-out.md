@@ -3,7 +3,7 @@
 **Found by** CI, once, at 6943bf3 on 12 busy cores. `RealFrrTest.namesTheSeededFaultBeforeAndAfterItsRepair[6]`, in which two links fail, ended after 74 s with "request timed out".
 That is the client's whole 60 s. The later cases passed on the same node. No log of the node was found, so even that it was a `why` is an inference.
 
-**Not reproduced, and not fixed.**
+**At first not reproduced.** Questions about a repaired fault are [now quick](#since-then). Those about a rollout under way are not.
 
 | Tried | Slowest `why` |
 |---|---|
@@ -24,6 +24,25 @@ That is the client's whole 60 s. The later cases passed on the same node. No log
 
 **Not taken.** One budget of CPU for a whole question. It would not end a starved one in time, and a budget of wall time would let load change answers. The test would fail on `too_large` too.
 
-**Left to try.** Sharing the replays of other timings between a question's searches. Keeping the node's data and stacks when this test fails.
+## Since then
+
+Under load the same case took 51 s where its neighbours took 22 to 28 s. It was [C1400](C1400-a-passing-difference-taken-for-a-repair.md), which made five searches. That is probably what CI met.
+[C1403 and C1405](C1403-half-applied-repairs-on-real-routers.md) timed out too.
+
+On C1400's history, on a busy machine:
+
+| Tried | Result | Kept |
+|---|---|---|
+| 183c517 | Five searches, 23 to 28 s of a node's CPU | |
+| C1400's fix | Three, 11 to 13 s | Yes |
+| Not searching a half-applied repair (C1403) | One, of a moment at rest: 10,000 steps, where the three took 2.2 million | Yes |
+| Sharing replays within a search | Not built: 34,908 of 37,137 differences were distinct, by world and timing | No |
+| Reading at once after 200 small rounds, to spare reruns | 1.4 times as fast, 1.1 when cold. It made 13,000 rounds of 3,100 | No |
+| Reading each key's versions for all the moments together | Steps fell from 2.2 to 1.3 million. But a cut would see records that it does not now | No |
+| Refusing a repair under way before its earlier moment is searched | 15% less | No |
+
+The time is CPU, not waiting: 215 waits for reads took 1.2 s of 30.
+
+**Left to try.** 95% of a replay's differences are empty, and are worked out again for each world.
 
 **Test.** Its script in checks/known-bugs is expected to fail. On `lab frr --seed 16`, a window that ends 1 ms after the loss began took 25 s, in one run with cores to spare. That may well become a minute on busy ones.

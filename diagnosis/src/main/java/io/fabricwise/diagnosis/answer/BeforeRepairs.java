@@ -76,6 +76,16 @@ record BeforeRepairs(
         .filter(_ -> found.lacks().isEmpty() && !mayHaveMore && isRepaired(findings));
   }
 
+  /**
+   * An adapter does not credit a repair with a route that went after some other edit. The repair's
+   * causes are the loss's all the same, if that outlived it by no more than a transient.
+   */
+  Optional<Known<Explained>> thoughUncited() {
+    return spell.isOpen() || spell.ended() - repair.time() > Durations.TRANSIENT
+        ? Optional.empty()
+        : asHeardFromOutside(repair.time() - 1);
+  }
+
   private boolean isWatchedFromOutside() {
     return HeardOrder.isWatchedFromOutside(
         history, spell.last().branch().last().device(), spell.ended() - 1);

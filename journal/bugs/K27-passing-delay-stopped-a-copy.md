@@ -8,5 +8,5 @@
 
 **Test.** `PassingDelayTest`: a second of delay cost 10.6 s, and now costs under 4.
 
-**Still open.** Catching up [takes 89 to 93 s](../runs/oncall-26068ea.md), where 1c5b57d takes 98 to 114. It ends only after the load does, 71 s after the return.
+**Still open.** Catching up [takes 77 to 88 s](../runs/oncall-bb1402a.md), where 1c5b57d takes 89 to 132. It ends only after the load does, 71 s after the return.
 While seven tenths of the live packets are shed there is no capacity for old ones, and copying them would shed more.

@@ -4,7 +4,7 @@
 26068ea fails 12 to 17% of the questions, where 1c5b57d fails 22 to 26%. But it gives fewer right answers in every pair: those that it no longer refuses are mostly incomplete.
 Its median wait is two to three times as long, and in the two pairs on a quiet host it recorded less. No answer was wrong.
 
-The change to admission in 26068ea [was undone afterwards](../bugs/K25-waiting-questions-were-a-flood.md), and its faster copying kept. That combination has not been measured. Without either, [24 to 31% failed](oncall-5b7af21.md).
+The change to admission in 26068ea [was undone afterwards](../bugs/K25-waiting-questions-were-a-flood.md), and its faster copying kept. That combination was [measured at bb1402a](oncall-bb1402a.md). Without either, [24 to 31% failed](oncall-5b7af21.md).
 
 ## Method
 

@@ -13,6 +13,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import java.util.List;
@@ -28,12 +29,16 @@ class RepairByDeleteAndAddTest extends CauseCase {
   private static final String AGG = "agg-0-0";
 
   private RecordId save(double second, String text) {
+    return save(second, 7, "r" + second, text);
+  }
+
+  private RecordId save(double second, int line, String revision, String text) {
     return fabric
         .at(second)
         .insert(
             "config",
-            Tuple.of("text", Map.of("line", 7), Map.of("text", text)),
-            new Source.Line("net.conf", 7, "r" + second, "ops", text));
+            Tuple.of("text", Map.of("line", line), Map.of("text", text)),
+            new Source.Line("net.conf", line, revision, "ops", text));
   }
 
   private RecordId spoil(String... switches) {
@@ -120,5 +125,39 @@ class RepairByDeleteAndAddTest extends CauseCase {
     fabric.at(23).derive("agg-0-1", GOOD, repair);
 
     assertThat(whySince(5).missing()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {24, 42})
+  void aLaterRepairWithNoRevisionIsNoPartOfIt(double later) {
+    spoil(AGG, "agg-0-1");
+    Tuple deny = TinyFabric.deny(rack(2), 0);
+    RecordId lasting = save(15, 8, "", "deny");
+    fabric.derive("tor-2", deny, lasting);
+    delete(20, AGG, BAD);
+    delete(20, "agg-0-1", BAD);
+    RecordId first = save(21, 7, "", "forward");
+    fabric.at(22).derive(AGG, GOOD, first);
+    fabric.derive("agg-0-1", GOOD, first);
+    RecordId second = save(later, 8, "", "");
+    fabric.underive("tor-2", deny, second);
+
+    assertComplete(whySince(5), CauseRelation.SINGLE, lasting);
+  }
+
+  @Test
+  void linesWithNoRevisionThatAreOnTheirWayTogetherAreOneRepair() {
+    RecordId one = save(10, 7, "", "drop");
+    RecordId other = save(10, 8, "", "drop");
+    fabric.at(10.5).derive(AGG, BAD, one);
+    fabric.derive("agg-0-1", BAD, other);
+    RecordId first = save(20, 7, "", "forward");
+    RecordId second = save(20.1, 8, "", "forward");
+    delete(21, AGG, BAD);
+    delete(21, "agg-0-1", BAD);
+    fabric.at(22).derive(AGG, GOOD, first);
+    fabric.at(23).derive("agg-0-1", GOOD, second);
+
+    assertThat(whySince(5).causes()).extracting(RootCause::vertex).containsOnly(one, other);
   }
 }

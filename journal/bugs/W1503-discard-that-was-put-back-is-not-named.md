@@ -12,4 +12,4 @@
 
 **Cost.** None seen.
 
-**Left.** The test records the blackhole's dropped packets. Without them it still names the blackhole alone. By reading, the half's silence under the first discard then counts as lasting, though it was open in between.
+**Left.** The test records the blackhole's dropped packets. Without them it named the blackhole alone, by reading for [W1617](W1617-idle-deny-is-named-for-one-made-with-it.md)'s reason. That was not run again after its fix.

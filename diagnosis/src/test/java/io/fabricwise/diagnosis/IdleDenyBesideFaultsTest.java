@@ -148,6 +148,24 @@ class IdleDenyBesideFaultsTest extends FilterCase {
     assertThat(answer.loss().began()).isEqualTo(instant(30));
   }
 
+  /** W1617. The host may have come into use while nothing dropped its packets. */
+  @Test
+  void aHostsSilenceEndsWhenItIsLetIn() {
+    Tuple quarantine = hole("tor-2", rack(2).host(200));
+    app.put(0, quarantine);
+    app.remove(20, quarantine);
+    RecordId used = app.put(40, hole("tor-0", rack(2).host(200)));
+    Map<String, Object> idle = Map.of("on", "tor-0", "dst", rack(2).host(5));
+    app.put(40, Tuple.of("hole", Map.of("name", "idle"), idle));
+    drop("tor-0", 0, 40, 0);
+    for (int second = 40; second < 105; second++) {
+      fabric.traffic(second, 1_000, 700);
+      fabric.count("tor-0", second, Outcome.DISCARD, 300);
+    }
+
+    assertThat(whySince(5).causes()).map(RootCause::vertex).contains(used);
+  }
+
   /** W1503. */
   @ParameterizedTest
   @CsvSource({"tor-0, 5", "tor-2, 5", "tor-0, 50", "tor-2, 50"})

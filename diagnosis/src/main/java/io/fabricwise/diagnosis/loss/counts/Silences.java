@@ -35,6 +35,11 @@ final class Silences {
     passed = next;
   }
 
+  /** Ends the silence of all others. */
+  void keepOnly(HeaderSet headers) {
+    end(passed.keySet().stream().reduce(HeaderSet.NONE, HeaderSet::union).minus(headers));
+  }
+
   /** The headers that were silent for enough packets, and for a number that passes a test. */
   HeaderSet silent(DoublePredicate telling) {
     return HeaderSet.of(

@@ -50,8 +50,15 @@ final class Suspects {
     Comparator<Stretch> order = Comparator.comparingLong(Stretch::from);
     Map<Stretch, HeaderSet> suspects = new HashMap<>();
     Silences silences = new Silences();
+    long seen = Long.MIN_VALUE;
     for (Stretch stretch :
         ledger.stretches().stream().sorted(order.thenComparingLong(each -> each.drops)).toList()) {
+      // Headers may come into use unseen while nothing drops them.
+      for (Feeders state : ledger.tables().subMap(seen, false, stretch.from(), true).values()) {
+        silences.keepOnly(
+            state.all().stream().map(it -> it.headers()).reduce(HeaderSet.NONE, HeaderSet::union));
+      }
+      seen = stretch.from();
       if (stretch.drops == 0) {
         ledger.exposures(stretch).forEach(silences::add);
         continue;

@@ -6,7 +6,8 @@
 #   `expired`. Once a's disk is replaced, the cause is gone there again.
 # --mark: the failed write is only a progress line.
 # --control: no write fails.
-import os, sys
+import os
+import sys
 
 if "OWN_NETWORK" not in os.environ:  # Needs root and nft. The rules are in a namespace of its own.
     os.environ["OWN_NETWORK"] = "1"
@@ -49,7 +50,7 @@ def deploy():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     cluster = Cluster("prod", settings=SETTINGS)
     cluster.managed = False
-    for name, group in zip("abc", (7001, 7001, 7002)):
+    for name, group in zip("abc", (7001, 7001, 7002), strict=False):
         os.setgid(group)
         cluster.start(name)
     os.setgid(0)

@@ -129,6 +129,9 @@ sealed interface Call<T> {
 
   /** What is old, by the ages that all have agreed on. */
   record Cutoffs(SweepPace ages) implements OfSweep<Cutoffs.Reply> {
+    /** Below any count of incarnations: one that has ended has an unconfirmed part on the node. */
+    static final int UNSETTLED = -1;
+
     public Cutoffs {
       require(ages != null, "sweeps wait until every node runs this node's release");
     }
@@ -138,7 +141,8 @@ sealed interface Call<T> {
      * @param byDevice every device that it holds
      * @param stayed the records that it has held for long enough
      * @param spent a hash of the streams that it could free if nothing cites their gaps
-     * @param incarnations how many it holds, of each device that has enough for one to be freed
+     * @param incarnations how many it holds, of each device that has enough for one to be freed, or
+     *     {@link #UNSETTLED}
      * @param freeable the records of the {@code spent} streams
      */
     record Reply(

@@ -294,7 +294,8 @@ final class ChangeSweep {
 
   /**
    * The first of those with the most incarnations. One that missed a sweep holds some which the
-   * others have freed, and only a mark of its own copy can find them old.
+   * others have freed, and only a mark of its own copy can find them old. But it comes last while
+   * it has an unconfirmed write in one, which may take every peer to settle.
    */
   private List<String> oneReplica(String device) {
     Comparator<String> byIncarnations =

@@ -56,8 +56,16 @@ final class Marker {
     return reply;
   }
 
-  void catchUpOn(Collection<String> devices) throws IOException {
-    Set<String> unsure = await(streams.refresh(devices, Set.of(StreamKind.STATE), REFRESH_MICROS));
+  private void catchUpOn(Collection<String> devices) throws IOException {
+    requireNoneUnsure(tryToCatchUpOn(devices));
+  }
+
+  /** Returns those of which this node may still lack something. */
+  Set<String> tryToCatchUpOn(Collection<String> devices) throws IOException {
+    return await(streams.refresh(devices, Set.of(StreamKind.STATE), REFRESH_MICROS));
+  }
+
+  static void requireNoneUnsure(Set<String> unsure) throws IOException {
     if (!unsure.isEmpty()) {
       throw new IOException("too few replicas of " + unsure.iterator().next() + " answer");
     }

@@ -138,9 +138,19 @@ final class StubComparison {
     return own;
   }
 
+  /** A device that cannot be made certain holds up no other. */
   private void compare(List<String> devices, List<String> peers)
       throws IOException, InterruptedException {
-    marker.catchUpOn(devices);
+    Set<String> unsure = marker.tryToCatchUpOn(devices);
+    List<String> certain = devices.stream().filter(device -> !unsure.contains(device)).toList();
+    if (!certain.isEmpty()) {
+      compareCertain(certain, peers);
+    }
+    Marker.requireNoneUnsure(unsure);
+  }
+
+  private void compareCertain(List<String> devices, List<String> peers)
+      throws IOException, InterruptedException {
     Map<String, Runnable> ends = Maps.toMap(devices, copies::beginComparing);
     List<Call.Stubs.Reply> replies = stubsOf(peers, devices);
     RecordSet own = takeOn(replies, devices);

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.node;
 import static io.fabricwise.model.Times.DAY;
 import static io.fabricwise.model.Times.SECOND;
 import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -13,7 +14,9 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Missing;
+import io.fabricwise.model.api.Recorded;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.store.Store;
 import io.fabricwise.recorder.store.StoreOptions;
@@ -28,6 +31,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -51,7 +56,7 @@ class ReturnAfterFreeingTest {
   @TempDir Path directory;
   private final long start = Times.of(Instant.now()) - 100 * DAY;
 
-  /** C1515 and L1516. */
+  /** C1515, L1516 and C1590. */
   @Test
   void itGivesUpItsCopyAndItsFailedWrite() throws Exception {
     try (SupervisedCluster cluster = new SupervisedCluster(directory, "min_stay = 1s")) {
@@ -70,6 +75,12 @@ class ReturnAfterFreeingTest {
         }
       }
       NODES.forEach(node -> assertExpired(cluster, node, id(AS_LONG, 2, 2)));
+
+      Recorded resent = resend(cluster, C, id(SHORTER, 2, 3));
+      assertThat(resent).isEqualTo(new Recorded(3, null));
+      assertThat(resend(cluster, C, id(SHORTER, 2, 4)).refusal())
+          .returns(4L, Recorded.Refusal::line)
+          .returns(true, Recorded.Refusal::bad);
     }
   }
 
@@ -165,10 +176,23 @@ class ReturnAfterFreeingTest {
         .until(() -> cluster.streams(A).append(frame).join().getRefusalsList().isEmpty());
   }
 
+  /** Sends an incarnation's lines up to this one. */
+  private Recorded resend(SupervisedCluster cluster, String node, RecordId last) {
+    String lines =
+        LongStream.rangeClosed(1, last.seq())
+            .mapToObj(seq -> id(last.device(), last.incarnation(), seq))
+            .map(id -> RecordJson.toJson(record(id, id.toString())).toString())
+            .collect(Collectors.joining("\n"));
+    return SupervisedCluster.insist(cluster.ask(node), lines.getBytes(UTF_8));
+  }
+
   private ByteString entry(RecordId id, String text) {
+    return ByteString.copyFrom(RecordCodec.encode(record(id, text)));
+  }
+
+  private StateRecord record(RecordId id, String text) {
     Tuple note = Tuple.of("note", Map.of("name", "k"), Map.of("text", text));
-    return ByteString.copyFrom(
-        RecordCodec.encode(new StateRecord(id, timeOf(id), Op.INSERT, note, "", List.of(), null)));
+    return new StateRecord(id, timeOf(id), Op.INSERT, note, "", List.of(), null);
   }
 
   private long timeOf(RecordId id) {

@@ -10,6 +10,8 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.recorder.query.WithheldRecords;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.StreamLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +112,35 @@ class SweepFaultsTest {
         recover();
       }
     }
+  }
+
+  /** C1592. Such a replica cannot become certain of the device while a peer is down. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void aReplicaWithAFailedWriteInAnEndedIncarnationLeavesTheMarkToAnother(int incarnations)
+      throws Exception {
+    Tuple note = Tuple.of("note", Map.of(), Map.of());
+    for (int incarnation = 1; incarnation <= incarnations; incarnation++) {
+      RecordId id = new RecordId("repo", incarnation, 1);
+      long time = rig.now - Times.DAY + incarnation * Times.MINUTE;
+      rig.record(new StateRecord(id, time, Op.INSERT, note, "", List.of(), null));
+    }
+    StreamLog ended = rig.node("a").disk.store.streamsOf("repo").get(incarnations - 2);
+    ended.mark(new Mark(1, ended.lastTime() + 1));
+    beginStory("a failed write");
+    rig.node("b").up = false;
+    rig.node("a").onItsCalls =
+        (to, call) -> {
+          if (to.equals("a")
+              && ((call instanceof Call.Roots roots && roots.cutoffs().containsKey("repo"))
+                  || (call instanceof Call.Newer newer && newer.devices().contains("repo")))) {
+            throw new IOException("too few replicas of repo answer");
+          }
+        };
+
+    rig.sweep();
+
+    assertThat(look(rig.node("c"), version(1))).isEqualTo(Seen.EXPIRED);
   }
 
   @Test

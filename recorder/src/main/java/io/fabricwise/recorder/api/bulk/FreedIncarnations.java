@@ -29,6 +29,9 @@ final class FreedIncarnations {
 
   private final Map<StreamId, Optional<Freed>> ends = new HashMap<>();
 
+  /** Those of which the replica that answered holds less than its stubs count. */
+  private final Map<StreamId, Freed> heldInPart = new HashMap<>();
+
   FreedIncarnations(ClusterHistory history) {
     this.history = history;
   }
@@ -50,13 +53,40 @@ final class FreedIncarnations {
                 .map(each -> new Read.Latest(ClusterHistory.coverageOf(each.device(), 0), 1))
                 .toList());
     for (int i = 0; i < unknown.size(); i++) {
-      ends.put(unknown.get(i), endIfFreed(unknown.get(i).incarnation(), found.get(i).coverage()));
+      StreamId stream = unknown.get(i);
+      Coverage coverage = found.get(i).coverage();
+      ends.put(stream, endIfFreed(stream.incarnation(), coverage));
+      endIfHeldInPart(stream, coverage).ifPresent(end -> heldInPart.put(stream, end));
     }
+  }
+
+  /**
+   * For a stream in which two replicas have found a hole. Only that tells a node that was away
+   * while they freed it from one that is still copying it.
+   */
+  boolean explainsHoleIn(StreamId stream) {
+    lookUp(List.of(stream));
+    Freed end = heldInPart.get(stream);
+    if (end != null) {
+      ends.put(stream, Optional.of(end));
+    }
+    return of(stream).isPresent();
   }
 
   /** Empty unless the stream has been looked up, and may have been freed. */
   Optional<Freed> of(StreamId stream) {
     return ends.getOrDefault(stream, Optional.empty());
+  }
+
+  private static Optional<Freed> endIfHeldInPart(StreamId stream, Coverage coverage) {
+    long length = coverage.forgotten().spent().lengths().getOrDefault(stream.incarnation(), 0L);
+    if (RestoreGuard.lifeOf(stream, coverage).filter(own -> own.lastSeq() < length).isEmpty()) {
+      return Optional.empty();
+    }
+    return coverage.lives().stream()
+        .filter(life -> life.incarnation() > stream.incarnation())
+        .findFirst()
+        .map(next -> new Freed(next.began(), length));
   }
 
   private static Optional<Freed> endIfFreed(long incarnation, Coverage coverage) {

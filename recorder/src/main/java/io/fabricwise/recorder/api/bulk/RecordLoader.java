@@ -357,11 +357,8 @@ public final class RecordLoader {
       if (why.getWhy() == Refusal.Why.WHY_INVALID && passOverRepeats(batch, why.getNextSeq())) {
         continue;
       }
-      if (why.getWhy() == Refusal.Why.WHY_HOLE) {
-        freed.lookUp(List.of(batch.stream()));
-        if (freed.of(batch.stream()).isPresent()) {
-          continue;
-        }
+      if (why.getWhy() == Refusal.Why.WHY_HOLE && freed.explainsHoleIn(batch.stream())) {
+        continue;
       }
       switch (why.getWhy()) {
         case WHY_INVALID -> {

@@ -18,7 +18,7 @@ After half a second the FRR adapter records that a router departs from its files
 
 **Tests.** Four in `FabricTest`, one for each. All failed before.
 
-**Cost.** In rule 2's moments an answer that needs several undos names none. Most were incomplete already, but two unrelated faults are now named only once the route has settled, at most about 2 s later.
+**Cost.** In rule 2's moments an answer that needs several undos names none. Most were incomplete already, but two unrelated faults are now named only once the route has settled. A repair that is saved and not applied keeps them unnamed for as long: [C1626](C1626-saved-repair-hides-a-second-fault.md).
 While a static loop's repair is saved and not applied, the answer names no cause. It was `too_large`.
 After C1406 the loss is described by its last remnant, a loop, and no repair is shown.
 

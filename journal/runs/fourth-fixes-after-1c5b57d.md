@@ -18,12 +18,12 @@ The fixing itself found W1401, C1402 to C1407, T1415, C1445, W1446, L1460, C1461
 
 | Batch | Caused | Also found | Then |
 |---|---|---|---|
-| Idle denies, silent loss, unlisted racks, repairs | W1560, W1561, W1615 | W1616, W1617 | The first three were fixed |
+| Idle denies, silent loss, unlisted racks, repairs | W1560, W1561, W1615 | W1616, W1617 | All but W1616 were fixed |
 | Clocks, restores, adapters, masking | N1546, C1547 | W1545 | N1546 and W1545 were fixed |
-| Freed incarnations | C1590, C1592 | C1591 | FREED |
-| Repairs on real routers, citations under skew, W1502, W1560, W1561 | LAST |
+| Freed incarnations | C1590, C1592 | C1591 | The first two were fixed |
+| Repairs on real routers, citations under skew, W1502, W1560, W1561 | C1626 | C1625 | Both are open. The tester only read W1507, W1508 and W1561 |
 
-**No tester has seen** the fixes of W1545, N1546, W1615UNSEEN. **Only read:** those of C1532, C1461 and W1446.
+**No tester has seen** the fixes of W1545, N1546, W1615, W1617, C1590 and C1592. **Only read:** those of C1532, C1461 and W1446.
 Of the earlier fixes, still only read are W1234 to W1237, W1076, W1275, C1105, W1140 and W1231.
 
 ## Bugs that stay open
@@ -33,9 +33,9 @@ Of the earlier fixes, still only read are W1234 to W1237, W1076, W1275, C1105, W
 | Narrowed | K5, K12, N1300, C1305 |
 | Tried and undone, here or before | L23, L30, L1100, K1, K9, K13, K20, K25, K28, N87, N1220, C13, C955, C1132, W1576 |
 | Measured or judged, with nothing built | K11, K23, W707, C927, N69, W1518, C1547 |
-| Not tried since they were last narrowed or found | L70, L1475, K4, C1575, W1276, W1320 to W1322, W1616, W1617, C1407, C1485, C1486, C20, K31, K36 |
+| Not tried since they were last narrowed or found | L70, L1475, K4, C1575, W1276, W1320 to W1322, W1616, C1591, C1625, C1626, C1407, C1485, C1486, C20, K31, K36 |
 
-L23, W1617, C1575 and K11 have a fix left to try, which their entries describe. For the others, see the README and [the review](review-of-open-bugs.md).
+L23, C1575, C1591, C1626 and K11 have a fix left to try, which their entries describe. For the others, see the README and [the review](review-of-open-bugs.md).
 
 ## What the fixes cost
 
@@ -56,6 +56,7 @@ L23, W1617, C1575 and K11 have a fix left to try, which their entries describe. 
 
 None has an id or a test.
 
-- **Answers.** The shared oracle rejects its seeds 7125 and 8304, and may itself be wrong. An idle deny beside a discard once gave the symptom `acl_deny`. W1503 remains where only counts are recorded.
+- **Answers.** The shared oracle rejects its seeds 7125 and 8304, and may itself be wrong. An idle deny beside a discard once gave the symptom `acl_deny`.
+  On FRR, `clear bgp *` just after a repair once had its loss put down to the repaired line, in a complete answer. 183c517 does the same.
 - **Replication.** With one node dead and another frozen again and again, a write twice took 14 s, against 4.8 s before L1460's fix. One waited 5.1 s beside a paused node in a restored cluster.
 - **Adapters.** After a restore or a boot, a new config adapter's first reading is listed as changes. `--devices 'tor-1, tor-2'` is accepted, but tor-2 cannot write.

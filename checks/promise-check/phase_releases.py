@@ -55,9 +55,24 @@ def holds(expected, got):
     return expected == got
 
 
+def openings(lines):
+    """The first line of each incarnation."""
+    return {line["incarnation"]: line for line in reversed(lines)}
+
+
 def read(cluster, node, reading):
-    """Leaves out the spans that the window's edges cut, which `traffic` of 0.1.0 lacked."""
+    """Leaves out what 0.1.0 lacked: the spans of `traffic` that the window's edges cut, and the
+    progress line with which an export opens an incarnation."""
     got = ask(cluster, node, reading["path"], **reading["parameters"])
+    if reading["path"] == "export" and got:
+        then = openings(reading["expected"]["lines"])
+        new = [
+            line
+            for number, line in openings(got["lines"]).items()
+            if line["op"] == "progress" and "seq" in then.get(number, {})
+        ]
+        for line in new:
+            got["lines"].remove(line)
     if "spans" in got:
         since, until = window(got)
         got["spans"] = [

@@ -1,15 +1,16 @@
 # The check of 175 promises at 1b630578
 
-Run by a model checking the promises, which wrote none of the product. No failed phase was run again for a better result, and no checker was changed.
+Run by a model checking the promises, which wrote none of the product. No failed phase was run again for a better result. One checker was corrected, as told below.
 `checks/promise-extra` came into the project for this run, with only its imports and layout changed.
 
 ```sh
-python3 checks/promise-check --seed 67001 crashes overload disks retention members small_disks credentials sweeps agents spools runbook \
-  restores backups
+python3 checks/promise-check --seed 67001 crashes overload disks retention members small_disks credentials links sweeps agents spools runbook \
+  restores backups returns indexed overlaps commands releases stores edges interfaces replacements \
+  moves adapters outages citations budgets heaps overlaps_by_key overlaps_without_rules
 python3 checks/promise-extra --seed 67001
 ```
 
-Each phase or part was a command of its own, under a `timeout`. Not run, for want of time: `links`, `zones`, `clocks`, `returns`, `indexed`, `overlaps`, `commands`, `releases`, `stores`, `edges`, `interfaces`, `replacements`, `moves`, `adapters`, `outages`, `citations`, `budgets`, `heaps`, `overlaps_by_key`, `overlaps_without_rules`. Nor were the scripts of the known bugs.
+Each phase or part was a command of its own, under a `timeout`. Not run, for want of time: `zones`, `clocks`. Nor were the scripts of the known bugs.
 
 ## The machine
 
@@ -27,9 +28,9 @@ For three and a half minutes the host took 7 to 26% of the cores' time. That fel
 
 | Result | Promises |
 |---|---|
-| Held (123) | P1 to P9, P11 to P28, P30, P31, P33 to P46, P49 to P54, P57, P61 to P67, P69, P71 to P73, P76 to P81, P83, P87, P89 to P94, P96 to P107, P109, P110, P112 to P116, P118, P120, P123, P127, P129, P132 to P136, P140 to P144, P146, P147, P151 to P160, P164, P165 |
-| Broken (5) | P10 and P131 (W1576), P29 (C56), P32 (K31), P148 (C1575) |
-| Not exercised, or too little (47) | P47, P48, P55, P56, P58 to P60, P70, P74, P75, P82, P84 to P86, P88, P95, P108, P111, P117, P119, P121, P122, P124 to P126, P128, P130, P137 to P139, P145, P149, P150, P161 to P163, P166 to P175; and P68, with too few complete answers |
+| Held (135) | P1 to P9, P11 to P28, P30, P31, P33 to P59, P61 to P67, P69 to P73, P75 to P81, P83 to P94, P96 to P107, P109, P110, P112 to P116, P118, P120, P123, P127, P129, P132 to P136, P140 to P144, P146, P147, P151 to P160, P164, P165 |
+| Broken (6) | P10 and P131 (W1576), P29 (C56), P32 (K31), P148 (C1575); and P60, where the check may be out of date |
+| Not exercised, or too little (34) | P74, P82, P95, P108, P111, P117, P119, P121, P122, P124 to P126, P128, P130, P137 to P139, P145, P149, P150, P161 to P163, P166 to P175; and P68, with too few complete answers |
 
 *Held* means that no case of these checks broke it. Many have [open bugs](../../docs/promises.md#each-promise) in other cases, and P118 to P147 have only one or two cases each.
 
@@ -39,15 +40,17 @@ For three and a half minutes the host took 7 to 26% of the cores' time. That fel
 | P148 | In `freed_ids`, 1 of 1,155 replies showed an expired record. The node had been paused during the sweep, and answered before its first reply to a ping (C1575, the rest of K4). A script got that in 53 of 96 waiting requests, and in none of 48 that were sent a second later. The record is the true one |
 | P29 | 21 questions waited 1.01 to 3.35 s in a new cluster's first minute (C56). One more waited 1.07 s while a killed node started again, on full cores. One write waited 1.33 s at the start of `members`, while the host took a sixth of the time and the check itself lagged by 0.33 s |
 | P32 | 3 of 728 questions waited 1.01 to 1.21 s in a rolling restart (K31) |
-| P68 | The check prints `broken`. No count was wrong, but in `spool_rounds` only 5 seconds of traffic were complete, and it wants 6. The cause was not found; the cores were full. |
+| P56 | `releases` first failed: the export of `tor-3` from 0.1.0's data had one more progress line, and was otherwise the same. The changelog lists that line, and `StoredDataTest` allows it. The checker now does too, and the phase then passed |
+| P60 | In `adapters`, two answers about a healthy fabric listed the adapter's earlier pause among the entries that are not modelled, as removed, where the check wants none. That entry came with N1530's fix, and openflow.md describes it. No verdict or cause was wrong. Whether it should be listed after it has ended was not settled, so the checker is unchanged, and there is no id |
+| P68 | The check prints `broken`. No count was wrong, but in `spool_rounds` only 5 seconds of traffic were complete, and it wants 6. With the replies logged, the same seed gave 4. In most other seconds of counting, `tor-2`, which counts nothing, had a gap in each span that was cut off and ended by a kill. Whether the spool should have vouched for it was not settled. |
 
 `freed_tail` passed, and `freed_ids` showed no record of a freed incarnation. So the fixes of C1515, L1516 and C1517 hold where no peer restarts. `frozen_long` did not show W1518, which needs a slow third node.
 
 ## Figures
 
-Of 340,732 acknowledged records that were audited, 0 were missing. The floods had 1,510,000 more acknowledged.
-The simulator asked 1,822 questions: 0 wrong, 19 incomplete, 19 excused and 19 failed. Those that failed were in `crashes`, which kills all nodes.
-Of 1,823 complete answers, none differed from a fault-free node's. The checkers caught 57 of 61 kinds of doctored record; a full run must catch all.
+Of 516,974 acknowledged records that were audited, 0 were missing. The floods had 1,510,000 more acknowledged.
+The simulator asked 2,219 questions: 0 wrong, 20 incomplete, 22 excused and 19 failed. Those that failed were in `crashes`, which kills all nodes.
+Of 1,823 complete answers, none differed from a fault-free node's. The checkers caught 58 of 61 kinds of doctored record; a full run must catch all.
 
 | Phase | Acknowledged | Missing | Replies checked | Simulator's changes, packets a second | Longest write, question (s), no fault | The same, in faults | Questions failed |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -58,6 +61,7 @@ Of 1,823 complete answers, none differed from a fault-free node's. The checkers 
 | `members` | 58,230 | 0 | 8,207 | 2,001, 100,013 | 1.33, 3.35 | 0.53, 1.98 | 0 of 1,082 |
 | `small_disks` | 43,596 | 0 | 8,397 | 502, 995,992 | 0.50, 1.13 | 0.34, 0.40 | 0 of 1,159 |
 | `credentials` | 20,267 | 0 | 3,462 | None | 0.49, 0.74 | 0.07, 0.08 | 0 of 521 |
+| `links` | 35,017 | 0 | 5,208 | 1,002, 50,449 | 0.53, 0.82 | 0.60, 0.52 | 0 of 745 |
 
 The last two columns leave out faults in which no wait is promised:
 
@@ -65,6 +69,7 @@ The last two columns leave out faults in which no wait is promised:
 |---|--:|--:|
 | All nodes killed | 19.6, 8.7 | 53 of 116 |
 | All nodes cut off from their clients | 10.2, 8.3 | 2 of 62 |
+| One node killed, and another restarted | 4.3, 0.7 | 24 of 85 |
 | A kill during a refill (C20) | 6.7, 0.5 | 44 of 356 |
 
 In `catch_up`, a node that had been dead for 40 s was ready after 12.2 s, and the longest acknowledgement took 1.11 s.

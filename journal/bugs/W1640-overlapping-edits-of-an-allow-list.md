@@ -10,4 +10,4 @@
 
 **Not fixed, and the causes were not traced,** for lack of time. They may be three bugs.
 
-**Test.** `RandomFiltersTest.everyEditOfAnAllowListThatOverlapsAnotherIsJudgedRightly` is expected to fail, for each seed.
+**Test.** `RandomFiltersTest` has an expected failure for each seed.

@@ -15,16 +15,9 @@ A model repeated it on real routers, once in about 30 repairs, with six fabrics 
 - The end of an entry that nobody made is no repair if the loss outlasted it by more than a transient.
 - If going back by every candidate ends at a moment that does not account for the last, the search goes back by the causes' own repairs. That covers a harmless line that is taken back as a loss begins.
 
-## Two more forms (W1401, C1402)
+Random timings showed two more forms: [W1401](W1401-one-of-two-failed-links-is-named.md) and [C1402](C1402-slow-session-stays-in-flight.md).
 
-Random timings in virtual time showed them. Both were in 183c517.
-
-| | How it showed | Cause | Fix |
-|---|---|---|---|
-| W1401 | One link was named, in a complete answer: 3 of 400 histories | The leaf had its route back before the spine. So the last moment's loss was at that spine, on a path that the other link is no part of | If all of the last moment's loss began after the repair, the joint causes from before the repair are taken |
-| C1402 | `in_flight` for good: 7 of 1,000 | The slow session was only `possible`, and one repair was known, so nothing went further back | An `in_flight` last moment is itself a reason to go back |
-
-**Tests.** `JointRepairsTest` has one for each, and all three failed before. With the fix, 1,200 of 1,200 random histories are right.
+**Tests.** `JointRepairsTest.aDifferenceThatCameAndWentAsTheLinksFailedIsNoRepair` failed before. With all three fixes, 1,200 of 1,200 random histories are right.
 On 90 generated incidents of five kinds, `sim generate` prints the same before and after.
 When `RealFrrTest` or `RealFlapTest` fails, it now lists its last questions and the deciding records, and keeps an export.
 

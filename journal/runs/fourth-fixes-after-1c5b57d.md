@@ -52,7 +52,7 @@ L23, C1575, C1591, C1626 and K11 have a fix left to try, which their entries des
 
 ## What is not shown
 
-- `RealFrrTest` can still fail by chance, when a router is heard over half a second late. With three daemons paused all the time, 3 of 58 checks did. One was C1407, one an answer that is incomplete as documented, and one was not traced.
+- `RealFrrTest` can still fail by chance, when a router is heard over half a second late. With three daemons paused all the time, 3 of over 50 checks did. One was C1407, one an answer that is incomplete as documented, and one was not traced.
 - K45's old failure of `ReplacementTest` was never traced. It passed six runs beside other load, and every run of CI since.
 - The judges of K35 and K38 to K40 are [still weaker](review-of-weakened-tests.md) than their review asks. The leads K54 and K55 were not followed.
 - Never seen to fail without their fixes: the tests of C1445, C1532, K5 and K12, and the assertions about L1516 and C1515. The finders' scripts did fail, where there were any.

@@ -31,7 +31,9 @@ Of the earlier fixes, still only read are W1234 to W1237, W1076, W1275, C1105, W
 - [The promise check](promise-check-1b630578.md) lost none of 516,974 acknowledged records. Of 175 promises 135 held, 6 broke and 34 were not exercised enough. It found W1576 and C1575.
   The fixes of C1403 to C1406, W1545, N1546, W1560, W1561, W1615, W1617, C1590 and C1592 came after it.
 - `compare.py`, at a355d7dc: none wrong, and 1,908 incomplete for 1,905 at 8d13d32.
-- 3,000 unused histories of filters: three wrong answers, as with 183c517 (W1640). No unused incidents of `sim generate` were run.
+- 3,000 unused histories of filters: three wrong answers, as with 183c517 (W1640).
+- Unused incidents, at 1259b67: of six runs of 40 from seed 27060000, three ended within the 230 s allowed. They had no wrong answer in 4,800, and 6.0% incomplete. Leaving out the slow runs favours simple incidents.
+  45 from 27061000, without statements, had one wrong answer in 1,800 (W1641), and 10.7% incomplete. `--stretch` was not run.
 
 ## Bugs that stay open
 
@@ -40,7 +42,7 @@ Of the earlier fixes, still only read are W1234 to W1237, W1076, W1275, C1105, W
 | Narrowed | K5, K12, N1300, C1305 |
 | Tried and undone, here or before | L23, L30, L1100, K1, K9, K13, K20, K25, K28, N87, N1220, C13, C955, C1132, W1576 |
 | Measured or judged, with nothing built | K11, K23, W707, C927, N69, W1518, C1547 |
-| Not tried since they were last narrowed or found | L70, L1475, K4, C1575, W1276, W1320 to W1322, W1616, W1640, C1591, C1625, C1626, C1407, C1485, C1486, C20, K31, K36 |
+| Not tried since they were last narrowed or found | L70, L1475, K4, C1575, W1276, W1320 to W1322, W1616, W1640, W1641, C1591, C1625, C1626, C1407, C1485, C1486, C20, K31, K36 |
 
 L23, C1575, C1591, C1626 and K11 have a fix left to try, which their entries describe. For the others, see the README and [the review](review-of-open-bugs.md).
 

@@ -94,7 +94,14 @@ def check(site: Site, cleanup: ExitStack) -> None:
     wait_for(
         "three nodes in Prometheus", lambda: len(prometheus.query("fabricwise_ready == 1")) == 3
     )
-    assert not prometheus.query('ALERTS{alertstate="firing"}'), "alerts fire while all is well"
+    (cause,) = api.call("/v1/why", src=17, dst=903)["causes"]
+    wait_for(
+        "the alert for the demo's fault", lambda: prometheus.firing("FabricwiseIncident", "cause")
+    )
+    (named,) = prometheus.firing("FabricwiseIncident", "cause")
+    assert f"{cause['file']}:{cause['line']}" in named, f"the alert blames {named}"
+    others = prometheus.query('ALERTS{alertstate="firing", alertname!="FabricwiseIncident"}')
+    assert not others, f"alerts fire while the recorders are well: {others}"
 
     # The examples' repositories exit, and no list of changes is complete from then on.
     edits = api.call("/v1/why", src=17, dst=903)["window"]

@@ -64,6 +64,9 @@ class Api:
         assert self.call("/v1/changes")["records"]
         assert self.call("/v1/losses", since="10s")["pairs"]
         self.call("/v1/impact", change=cause["vertex"], since="10s")
+        (incident,) = self.call("/v1/incidents")["incidents"]
+        assert incident["causes"] == [cause]
+        assert incident["id"].encode() in self.call("/v1/incidents/metrics")
         assert self.call("/v1/export", device="tor-17")["lines"]
         first: dict[str, Any] = {"from": 1, "to": 1}
         self.call("/v1/backup/restores")

@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from faults import empty
 from history import line_id
 from program import MACHINE, Failed, Program
-from quiet import Book, ask, in_parts, need, progress, whole_export
+from quiet import Book, ask, in_parts, need, whole_export
 from record import SECOND, iso, micros, now, wait_for
 
 
@@ -132,7 +132,7 @@ def spool_rounds(part):
         if known_at(cluster, name.split("/")[0], t)
     ]
     part.fact("P18", "lost records whose time is called known", [], denied[:3])
-    book.save([progress("inventory", now())])
+    book.save([book.progress("inventory", now())])
     check_counts(part, cluster, counted)
 
 

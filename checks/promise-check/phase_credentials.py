@@ -20,7 +20,7 @@ ALLOWED = {
 
 def progress(device):
     return json.dumps(
-        {"device": device, "incarnation": 1, "time": iso(now()), "op": "progress"}
+        {"device": device, "incarnation": 1, "time": iso(now()), "op": "progress", "after_seq": 0}
     ).encode()
 
 

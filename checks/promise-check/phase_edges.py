@@ -17,7 +17,7 @@ from phase_overlaps import export_all, load, named, why
 from phase_restores import back_up, restored
 from phase_runbook import with_records
 from phase_store import SWEEPING, listed
-from quiet import DAY, Book, ask, in_parts, need, progress
+from quiet import DAY, Book, ask, has_expired, in_parts, need, progress, progress_after
 from record import SECOND, iso, micros, now, wait_for
 
 ANYWHERE = "0.0.0.0/0"
@@ -139,17 +139,17 @@ def progress_after_two_lost_disks(part):
     for name in "ab":
         shutil.rmtree(cluster.data(name))
     cluster.up()
-    wait_for(lambda: book.post([progress("feed", now())]), 10)
+    wait_for(lambda: book.post([book.progress("feed", now())]), 10)
     wrong = [n for n in "abc" if listed(cluster, n, "feed", until=t + 3 * SECOND) == ["feed/1/1"]]
     part.fact(["P14", "P65", "P67"], "nodes whose mark passes a feed's lost record", [], wrong)
 
 
-def freed_ids_in_a_copy(part):
+def expired_ids_in_a_copy(part):
     cluster = part.deploy("b", settings=SWEEPING).up()
     book, old = Book(cluster), now() - 20 * DAY
     book.save([book.line("app", old + n, {}, {"n": n}, incarnation=n) for n in range(1, 9)])
-    book.save([progress("app", now(), 8)])
-    need(lambda: len(ask(cluster, "b", "backup/streams", device="app")["streams"]) < 8, "a sweep")
+    book.save([book.progress("app", now(), 8)])
+    need(lambda: has_expired(cluster, "b", "app/3/1"), "a sweep")
     copies = {"an exported": part.deploy("y", "copy").up()}
     Book(copies["an exported"]).save(export_all(cluster, "app"))
     copies["a restored"] = restored(part, back_up(part, cluster), "z").up()
@@ -157,7 +157,7 @@ def freed_ids_in_a_copy(part):
         other = Book(copy)
         other.post([other.line("app", old + 3, {}, {"n": "other"}, incarnation=3)])
         shown = "other" in json.dumps(ask(copy, *copy.processes, "explain", id="app/3/1"))
-        part.fact("P6", f"a freed id shows other content in {kind} copy", False, shown)
+        part.fact("P6", f"an expired id shows other content in {kind} copy", False, shown)
 
 
 def odd_names(part):
@@ -212,7 +212,7 @@ def samples(part):
             for _ in range(20):
                 datagram = sample(*(f"10.0.{rack}.9" for rack in racks), dropped, next(seqs))
                 sender.sendto(datagram, ("127.0.0.1", 6343))
-            book.save([progress(device, now()) for device in fabric.script.streams])
+            book.save([progress_after(s[-1].line, now()) for s in fabric.script.streams.values()])
             answers[racks] = ask(cluster, "a", "why", src=racks[0], dst=racks[1])
         return all(a.get("complete") and a["context"]["sampled"] for a in answers.values())
 
@@ -297,7 +297,7 @@ def secrets_below_their_keyword(part):
 
 def edges(run):
     cases = narrow_permit, outage_after_a_quarantine, removed_with_host_bits, before_recording
-    cases += repair_of_two_prefixes, progress_after_two_lost_disks, freed_ids_in_a_copy
+    cases += repair_of_two_prefixes, progress_after_two_lost_disks, expired_ids_in_a_copy
     in_parts(run, *cases)
 
 

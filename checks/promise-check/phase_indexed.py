@@ -11,7 +11,7 @@ from itertools import cycle
 
 from overlaps import APP, REPO, ROUND, Overlaps
 from phase_overlaps import Findings, judge_why, lines_of, why
-from quiet import Book, ask, in_parts, need, progress
+from quiet import Book, ask, in_parts, need, progress_after
 from record import iso, micros, now
 
 PAIRS, ROUNDS, QUESTIONS = 17, 14, 4  # 72 devices, and 10 minutes
@@ -116,7 +116,7 @@ def round_by_round(part):
             lines += [line for line in unsent[device] if micros(line["time"]) < mark]
             unsent[device] = [line for line in unsent[device] if micros(line["time"]) > mark]
             newest = stream[fabric.script.count_through(device, mark) - 1]
-            lines.append(progress(device, mark, newest.line["incarnation"]))
+            lines.append(progress_after(newest.line, mark))
         moments.append(start + ROUND // 2)
         victim, *others = rng.sample(NODES, len(NODES))
         with fault(cluster, victim):

@@ -11,7 +11,7 @@ from faults import empty
 from history import line_id
 from phase_restores import back_up, record, restored
 from phase_store import SWEEPING, listed, seal
-from quiet import DAY, Book, ask, export, in_parts, need, progress
+from quiet import DAY, Book, ask, export, in_parts, need
 from record import SECOND, background, iso, now, wait_for
 
 
@@ -38,7 +38,7 @@ def long_proofs(part):
                 for k in range(first, first + 10_000)
             ]
         )
-    book.save([progress("chain", now())])
+    book.save([book.progress("chain", now())])
     statuses = set()
 
     def explain(node, seq):
@@ -87,7 +87,7 @@ def many_gaps(part):
         gaps.append(t + 500)
     for first in range(0, len(lines), 5000):
         book.save(lines[first : first + 5000])
-    book.save([progress("app", now())])
+    book.save([book.progress("app", now())])
     for what in ("in memory", "after a kill"):
         denied = [t for t in rng.sample(gaps, 200) if listed(cluster, "a", "app", until=t)]
         part.fact("P18", f"gaps that are called known ({what})", 0, len(denied))
@@ -121,14 +121,14 @@ class Citations:
                 lines.append(self.rewrite(self.rng.randrange(6), op))
             if self.rng.random() < 0.5:
                 self.t += SECOND
-                lines.append(progress("app", self.t, self.incarnation))
+                lines.append(self.book.progress("app", self.t, self.incarnation))
                 self.incarnation += 1
                 lines += [self.rewrite(key) for key in range(6)]
                 last = self.book.line("app", self.t, {}, incarnation=self.incarnation)
                 own = ("device", "incarnation", "seq", "time")
                 lines.append({field: last[field] for field in own} | {"op": "restated"})
         self.t += SECOND
-        self.book.save([*lines, progress("app", self.t, self.incarnation)])
+        self.book.save([*lines, self.book.progress("app", self.t, self.incarnation)])
 
     def cite(self, book, count, keep):
         """With `keep`, the citing records have keys of their own, so they and their causes stay."""
@@ -140,7 +140,7 @@ class Citations:
                 how = {"op": "derive", "rule": "copy", "causes": [cause]}
                 lines.append(book.line(device, t, {"n": t} if keep else {}, {"t": t}, **how))
                 self.expected[line_id(lines[-1])] = self.versions[key][place - 1][1]
-        book.save([*lines, progress(device, self.t + 1)])
+        book.save([*lines, book.progress(device, self.t + 1)])
 
     def check(self, part, cluster, what):
         wrong, complete = [], 0

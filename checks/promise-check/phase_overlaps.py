@@ -11,7 +11,7 @@ from itertools import combinations
 from overlaps import APP, MONITOR, ROUND, Overlaps
 from phase_restores import back_up, restored
 from phase_store import SWEEPING
-from quiet import DAY, Book, ask, in_parts, need, progress
+from quiet import DAY, Book, ask, in_parts, need, progress_after
 from record import SECOND, iso, micros, now
 
 PAIRS, OLD_ROUNDS, YOUNG_ROUNDS, QUESTIONS = 8, 16, 4, 12
@@ -40,7 +40,7 @@ def lines_of(device, stream):
     lines = [entry.line for entry in stream]
     for before, after in zip(stream, stream[1:], strict=False):
         if after.line["incarnation"] != before.line["incarnation"]:
-            mark = progress(device, after.t - 1, before.line["incarnation"])
+            mark = progress_after(before.line, after.t - 1)
             lines.insert(lines.index(after.line), mark)
     return lines
 
@@ -49,7 +49,7 @@ def load(cluster, fabric):
     book, script = Book(cluster), fabric.script
     for device, stream in script.streams.items():
         book.save(lines_of(device, stream))
-    book.save([progress(d, now(), script.next[d][0]) for d in script.streams])
+    book.save([progress_after(stream[-1].line, now()) for stream in script.streams.values()])
 
 
 def why(cluster, node, question):

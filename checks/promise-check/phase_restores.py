@@ -10,7 +10,7 @@ from history import line_id
 from phase_runbook import starts_or_ends, with_records
 from phase_store import SWEEPING, listed
 from program import Program
-from quiet import DAY, Book, ask, export, in_parts, need, progress
+from quiet import DAY, Book, ask, export, has_expired, in_parts, need, progress
 from record import SECOND, now, wait_for
 
 
@@ -46,7 +46,7 @@ def writers_carry_on(part):
     lost.kill()
     new = restored(part, backup).up()
     for node in "xyz":
-        Book(new).post([progress("feed", now())], node)
+        Book(new).post([book.progress("feed", now())], node)
     wrong = [n for n in "xyz" if listed(new, n, "feed", until=t + 3 * SECOND) == ["feed/1/1"]]
     part.fact(["P14", "P65"], "nodes whose mark passes a record that the backup lacks", [], wrong)
     used_again = Program(part, new.admin, "app").incarnations == lost.incarnations
@@ -61,7 +61,7 @@ def feed_sent_again(part):
     for second in range(1, 600):
         at = t + second * SECOND
         feed += [book.line("busy", at, {"k": k}, {"pad": "x" * 100}) for k in range(50)]
-        feed += [progress("quiet", at), progress("busy", at)]
+        feed += [book.progress("quiet", at), book.progress("busy", at)]
     book.save(feed[:105])
     backup = back_up(part, old)
     need(lambda: record(old, feed)[0] == 0, "the old cluster to take the feed", 0)
@@ -121,7 +121,7 @@ def paused_backup(part, cluster, begun, meanwhile):
     return job.wait(150)
 
 
-def freed_during_a_backup(part):
+def emptied_during_a_backup(part):
     """An old incarnation's last records expire while a backup runs."""
     cluster = part.deploy("abc", settings=SWEEPING).up()
     book, old = Book(cluster), now() - 20 * DAY
@@ -129,13 +129,9 @@ def freed_during_a_backup(part):
         book.save(book.spread(f"a{number}"))
     book.save([book.line("zed", old + n, {}, {"n": n}, incarnation=n) for n in range(1, 9)])
 
-    def incarnations(node):
-        streams = ask(cluster, node, "backup/streams", device="zed")["streams"]
-        return len(streams)
-
     def expire():
-        book.save([progress("zed", now(), 8)])
-        need(lambda: all(incarnations(node) < 8 for node in "abc"), "an incarnation to be freed")
+        book.save([book.progress("zed", now(), 8)])
+        need(lambda: all(has_expired(cluster, node, "zed/3/1") for node in "abc"), "a sweep")
 
     code = paused_backup(part, cluster, bool, expire)
     words = (part.folder / "backup.log").read_text()[-200:]
@@ -154,7 +150,7 @@ def swept_during_a_backup(part):
         values = [{"v": rng.randbytes(500).hex()} for _ in range(keys)]
         copies.append(book.line("tor", t + 1, {}, {"n": turn}, **how))
         book.save([book.line("app", t, {"k": k}, v) for k, v in enumerate(values)] + copies[-1:])
-    book.save([progress("app", now()), progress("tor", now())])
+    book.save([book.progress("app", now()), book.progress("tor", now())])
 
     def sweep():
         need(lambda: all(len(export(cluster, n, "tor")) < 9 for n in "abc"), "a sweep", 90)
@@ -201,4 +197,4 @@ def restores(run):
 
 
 def backups(run):
-    in_parts(run, freed_during_a_backup, swept_during_a_backup, swept_export)
+    in_parts(run, emptied_during_a_backup, swept_during_a_backup, swept_export)

@@ -13,7 +13,7 @@ import faults
 from client import Client
 from cluster import COMMAND, fabricwise, must
 from program import Program
-from quiet import Book, ask, export, in_parts, need, progress
+from quiet import Book, ask, export, in_parts, need
 from record import SECOND, now, wait_for
 
 
@@ -273,7 +273,7 @@ def quiet_device(part):
     cluster.stop("a", how=signal.SIGTERM)
     cluster.start("a")
     need(lambda: cluster.ready("a"), "a to serve")
-    record, mark = [book.line("tor-1", now(), {})], [progress("tor-2", now())]
+    record, mark = [book.line("tor-1", now(), {})], [book.progress("tor-2", now())]
     part.fact(
         "P81", "a record is acknowledged by the two", True, wait_for(lambda: book.post(record), 10)
     )

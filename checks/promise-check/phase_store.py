@@ -216,7 +216,7 @@ def changes_budget(part, marks=False):
     part.fact("P69", "changes over their budget are refused", True, refused)
     if marks:
         time.sleep(3)
-        book.save([progress("app", now())])
+        book.save([book.progress("app", now())])
     line = book.line("probe", now(), {})
     part.fact(
         ["P69", "P31"],
@@ -320,7 +320,7 @@ def large_requests(part):
                 for k in range(first, first + 20_000)
             ]
         )
-    book.save([progress("tall", t + SECOND)])
+    book.save([book.progress("tall", t + SECOND)])
     survives(
         "P71",
         "tuples with limit 1 on a large table",
@@ -430,7 +430,8 @@ def varied_records(part):
             )
         )
     book.save(
-        lines + [progress(device, now(), incarnation) for device, incarnation in devices.items()]
+        lines
+        + [book.progress(device, now(), incarnation) for device, incarnation in devices.items()]
     )
 
     def read_back(what, cluster):

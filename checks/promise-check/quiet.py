@@ -82,6 +82,11 @@ def ask(cluster, node, route, **query):
     return json.loads(text) if status == 200 else {}
 
 
+def has_expired(cluster, node, record):
+    missing = ask(cluster, node, "explain", id=record).get("missing")
+    return missing == [{"device": record.split("/")[0], "reason": "expired"}]
+
+
 def export(cluster, node, device):
     """A device's lines, or None if the node cannot give them whole."""
     lines, query = [], {}
@@ -107,8 +112,15 @@ def whole_export(cluster, device):
     return pages[-1]
 
 
-def progress(device, t, incarnation=1):
-    return {"device": device, "incarnation": incarnation, "time": iso(t), "op": "progress"}
+def progress(device, t, incarnation=1, after_seq=None):
+    """Without `after_seq`, it must follow its record in the same request."""
+    line = {"device": device, "incarnation": incarnation, "time": iso(t), "op": "progress"}
+    return line if after_seq is None else line | {"after_seq": after_seq}
+
+
+def progress_after(line, t):
+    """`line` is a record, or a progress line that names one."""
+    return progress(line["device"], t, line["incarnation"], line.get("seq", line.get("after_seq")))
 
 
 def content(line):
@@ -132,6 +144,9 @@ class Book:
             "time": iso(t),
         }
         return line | {"op": op, "relation": relation, "key": key, "value": value or {}} | more
+
+    def progress(self, device, t, incarnation=1):
+        return progress(device, t, incarnation, self.seqs[device, incarnation])
 
     def post(self, lines, node=None):
         """Whether all the lines were acknowledged."""

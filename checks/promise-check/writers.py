@@ -52,10 +52,9 @@ class Writer:
             down = any(r.down <= t < r.up for r in self.script.restarts[device])
             mark = None if down or not last else t
             if mark:
-                incarnation = stream[last - 1].line["incarnation"]
-                lines.append(
-                    {"device": device, "incarnation": incarnation, "time": iso(t), "op": "progress"}
-                )
+                newest = stream[last - 1].line
+                line = {"device": device, "incarnation": newest["incarnation"], "time": iso(t)}
+                lines.append(line | {"op": "progress", "after_seq": newest["seq"]})
             parts[device] = first, last, mark
         return parts, lines
 

@@ -23,6 +23,7 @@ import common
 import parts_load
 import parts_nodes
 import parts_reads
+import parts_shortcuts
 import parts_twins
 import record
 from network import Network

@@ -270,7 +270,7 @@ def agent_gaps(part):
 
     threads = [
         loop(stop, count, 0.1),
-        loop(stop, lambda: book.post([progress("inventory", now())]), 0.5),
+        loop(stop, lambda: book.post([book.progress("inventory", now())]), 0.5),
     ]
     time.sleep(4)
     for name in "abc":
@@ -284,7 +284,7 @@ def agent_gaps(part):
         end(stop, threads),
         program.do("flush"),
         time.sleep(3),
-        book.post([progress("inventory", now())]),
+        book.post([book.progress("inventory", now())]),
     )
     for second in sorted(sent)[1:-1]:
         answer = ask(

@@ -25,7 +25,7 @@ from common import (
 from faults import empty
 from phase_store import listed
 from program import Program
-from quiet import DAY, Book, ask, export, need, progress
+from quiet import DAY, Book, ask, export, has_expired, need, progress
 from record import SECOND, background, iso, micros, now, wait_for
 
 
@@ -183,7 +183,7 @@ def old_disks(part):
                 claim(
                     "P94",
                     "a progress line does not pass an absent record",
-                    post(cluster, node, [progress(device, now())])[0] != 200,
+                    post(cluster, node, [progress(device, now(), after_seq=2)])[0] != 200,
                     how,
                 )
                 claim(
@@ -214,7 +214,7 @@ def old_disks(part):
         claim(
             "P94",
             "a progress line does not pass a lost record",
-            post(cluster, node, [progress("lost", now())])[0] != 200,
+            post(cluster, node, [progress("lost", now(), after_seq=2)])[0] != 200,
             node,
         )
     claim(
@@ -225,8 +225,8 @@ def old_disks(part):
 
 
 @part
-def freed_ids(part):
-    """A node is away while incarnations are swept and freed, then takes rivals and questions."""
+def swept_ids(part):
+    """A node is away while incarnations are swept, then takes rivals and questions."""
     cluster = deploy(part, "abc", settings=SWEEPING).up()
     book, old = Book(cluster), now() - 20 * DAY
     for how in ("kill", "pause", "cut", "empty"):
@@ -264,24 +264,18 @@ def freed_ids(part):
             ),
             "marks",
         )
-
-        def streams(n, d):
-            return len(ask(cluster, n, "backup/streams", device=d).get("streams", "x" * 99))
-
         need(
-            lambda: all(streams(p, d) < n for p in peers for d, n in counts.items()),
-            "incarnations to be freed",
+            lambda: all(
+                has_expired(cluster, p, f"{d}/3/{s}") for p in peers for d in counts for s in (1, 2)
+            ),
+            "a sweep",
             90,
         )
         gone = [
             i
             for d in counts
             for i in (f"{d}/3/1", f"{d}/1/2")
-            if all(
-                ask(cluster, p, "explain", id=i).get("missing")
-                == [{"device": d, "reason": "expired"}]
-                for p in peers
-            )
+            if all(has_expired(cluster, p, i) for p in peers)
         ]
         need(lambda: gone, "expired records", 0)
         citer = f"citer-{how}"
@@ -321,9 +315,9 @@ def freed_ids(part):
             if answer.get("vertices") is not None and "fabricwise-cut-off" not in LAST.headers:
                 shown = gone[n] in [v["id"] for v in answer["vertices"]]
                 kind = (
-                    "of a stream that stays"
+                    "of a first incarnation"
                     if "/1/" in gone[n]
-                    else "of a freed incarnation (C1515)"
+                    else "of an emptied incarnation (C1515)"
                 )
                 claim(
                     "P148",
@@ -352,14 +346,14 @@ def freed_ids(part):
                 claim("P148 P31", "a swept device is readable", whole, f"{how}: {n} {device}")
                 claim(
                     "P6 P148",
-                    "a freed id takes no other content",
+                    "an expired id takes no other content",
                     "rival" not in str(lines),
                     f"{how}: {n} {device}",
                 )
                 for i in (3, 5):
                     claim(
                         "P6 P148",
-                        "a freed id takes no other content",
+                        "an expired id takes no other content",
                         "rival" not in str(ask(cluster, n, "explain", id=f"{device}/{i}/1")),
                         f"{how}: {n} {device}/{i}/1",
                     )
@@ -515,10 +509,10 @@ def starts(part):
 
 
 @part
-def freed_tail(part):
+def swept_tail(part):
     """A node that is cut off keeps a write that failed.
 
-    Its ids take other content, which is freed before the node returns.
+    Its ids take other content, which is swept before the node returns.
     """
     cluster = deploy(part, "abc", settings=SWEEPING).up()
     book, old = Book(cluster), now() - 20 * DAY
@@ -533,14 +527,15 @@ def freed_tail(part):
     need(lambda: failed[0] != 200, "the write to fail", 0)
     lines = [note(d, i, s, at(i, s), "true") for d in devices for i in range(3, 9) for s in (1, 2)]
     need(lambda: post(cluster, "a", lines)[0] == 200, "an acknowledgement")
-    need(lambda: post(cluster, "a", [progress(d, now(), 8) for d in devices])[0] == 200, "marks")
-
-    def streams(n, d):
-        return len(ask(cluster, n, "backup/streams", device=d).get("streams", "x" * 99))
-
     need(
-        lambda: all(streams(n, d) < 5 for n in "ab" for d in devices),
-        "incarnations to be freed",
+        lambda: post(cluster, "a", [progress(d, now(), 8, after_seq=2) for d in devices])[0] == 200,
+        "marks",
+    )
+    need(
+        lambda: all(
+            has_expired(cluster, n, f"{d}/3/{s}") for n in "ab" for d in devices for s in (1, 2)
+        ),
+        "a sweep",
         90,
     )
     time.sleep(3), part.network.heal("c")
@@ -550,16 +545,75 @@ def freed_tail(part):
         answer = ask(cluster, node, "explain", id=f"{device}/3/{seq}")
         claim(
             "P6",
-            "a freed id takes no other content from a returning node (L1516)",
+            "an expired id takes no other content from a returning node (L1516)",
             "rival" not in str(answer),
             f"{node} {device}/3/{seq}",
         )
         claim(
             "P31",
-            "a freed incarnation is readable after a node's return (C1517)",
+            "an emptied incarnation is readable after a node's return (C1517)",
             answer and "unreachable" not in str(answer),
             f"{node} {device}/3/{seq}",
         )
 
     for thread in [background(look, n, d, s) for n in "abc" for d, s in devices.items()]:
         thread.join()
+
+
+def old_note(device, incarnation, seq, old):
+    return note(device, incarnation, seq, old + incarnation * SECOND + seq, f"{incarnation}.{seq}")
+
+
+def sweep_without_c(part, devices, leave):
+    """c leaves in the middle of incarnation 3, which goes on and is swept. Gives its lines."""
+    cluster = deploy(part, "abc", settings=SWEEPING | {"min_stay": "10s"}).up()
+    old = now() - 20 * DAY
+    Book(cluster).save([old_note(d, i, 1, old) for d in devices for i in (1, 2, 3)])
+    time.sleep(2), leave(cluster)
+    third = [old_note(d, 3, s, old) for d in devices for s in range(1, 6)]
+    later = [old_note(d, i, 1, old) for i in range(4, 9) for d in devices]
+    marks = [progress(d, now(), 8) for d in devices]
+    need(lambda: post(cluster, "a", third + later + marks)[0] == 200, "the writes", 60)
+    need(
+        lambda: all(has_expired(cluster, n, f"{d}/3/5") for n in "ab" for d in devices),
+        "a sweep",
+        120,
+    )
+    return cluster, third
+
+
+def resend_through_c(cluster, lines, senders, pause, meanwhile):
+    stop, replies = threading.Event(), []
+
+    def resend():
+        replies.append(post(cluster, "c", lines, 20))
+
+    threads = [loop(stop, resend, pause) for _ in range(senders)]
+    meanwhile()
+    need(lambda: has_expired(cluster, "c", f"{lines[-1]['device']}/3/1"), "c to catch up", 90)
+    time.sleep(3)
+    passes = wait_for(lambda: replies and replies[-1][0] == 200, 60)
+    end(stop, threads)
+    bad = [reply for _, reply in replies if reply.get("refusal", {}).get("bad")]
+    claim("P4 P16", "lines that are sent again are never refused as bad", not bad, str(bad[:1]))
+    claim("P4 P16", "and are acknowledged in the end", passes, str(replies[-1:]))
+
+
+@part
+def resend_after_pause(part):
+    """C9003. A swept incarnation is sent again through a node that resumes with its start."""
+    devices = [f"repo-{n}" for n in range(40)]
+    cluster, lines = sweep_without_c(part, devices, lambda it: it.signal("c", signal.SIGSTOP))
+    cluster.signal("c", signal.SIGCONT)
+    resend_through_c(cluster, lines, 2, 0.005, lambda: None)
+
+
+@part
+def resend_after_cut(part):
+    """C9004. Its last lines are being sent again through a node as that node's cut ends."""
+    cluster, lines = sweep_without_c(part, ["repo"], lambda _: part.network.cut("c", "both"))
+
+    def heal():
+        time.sleep(1.6), part.network.heal("c"), time.sleep(12)
+
+    resend_through_c(cluster, lines[-2:], 4, 0.02, heal)

@@ -14,7 +14,7 @@ from common import LAST, claim, deploy, end, equip, freeze, get, loop, part, pos
 from faults import empty
 from overlaps import APP, REPO, Overlaps
 from phase_overlaps import lines_of
-from quiet import Book, ask, need, progress
+from quiet import Book, ask, need, progress, progress_after
 from record import SECOND, background, iso, micros, now, wait_for
 
 ROUND = overlaps.ROUND = 10 * SECOND
@@ -30,12 +30,14 @@ FIELDS = {
 
 
 class Live:
+    Fabric = Overlaps
+
     def __init__(self, part, cluster, seconds=240, pairs=17):
         self.part, self.cluster, self.rng = part, cluster, random.Random(f"{part.seed} {part.name}")
         start = now() // SECOND * SECOND - 2 * ROUND
         starts = range(start, start + seconds * SECOND, ROUND)
         self.began, by_key = start - 70 * SECOND, self.rng.random() < 0.5
-        self.fabric = Overlaps(self.rng, starts, pairs, True, by_key, True, began=self.began)
+        self.fabric = self.Fabric(self.rng, starts, pairs, True, by_key, True, began=self.began)
         self.script, self.last = self.fabric.script, starts[-1]
         self.lines = {
             d: [(micros(row["time"]), row) for row in lines_of(d, s)]
@@ -64,9 +66,7 @@ class Live:
             first = self.sent[device]
             if self.rng.random() < 0.3 and first:  # the last record again, as the manual advises
                 first -= 1 + ("seq" not in lines[first - 1][1])
-            body += [line for _, line in lines[first:n]] + [
-                progress(device, t, lines[n - 1][1]["incarnation"])
-            ]
+            body += [line for _, line in lines[first:n]] + [progress_after(lines[n - 1][1], t)]
             ends[device] = n
         for node in random.sample(list(self.cluster.client.members), 3):
             status, reply = post(self.cluster, node, body, 1.5 if all(self.marks.values()) else 20)
@@ -395,7 +395,7 @@ def twin_members(part):
 
 @part
 def twin_upgrade(part):
-    commit = ["285e041", "8018822", "1c5b57d"][part.seed % 3]
+    commit = "ca6e27d9"
     with using(release(commit)):
         cluster = deploy(part, "abc", heap=512).up()
     cluster.client.mixed = True
@@ -429,8 +429,9 @@ def twin_upgrade(part):
         errors,
     )
     cluster.stop("a", how=signal.SIGTERM)
-    with using(release(commit)):
+    older = "1c5b57d"  # The last release with another format of the store.
+    with using(release(older)):
         cluster.start("a")
-    claim("P158", "an earlier release refuses a later folder", wait_for(cluster.ended, 30), commit)
+    claim("P158", "an earlier release refuses a later folder", wait_for(cluster.ended, 30), older)
     cluster.stop("a"), cluster.up("a")
     live.finish("P156 P157")

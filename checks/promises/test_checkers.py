@@ -20,7 +20,7 @@ class CheckersTest(unittest.TestCase):
         first, second = line(1), line(2, causes=[f"{LEDGER}/1/1"])
         won, lost = line(1, CONTESTED, value={"by": "left"}), line(1, CONTESTED, value={"by": "b"})
         entry = {"device": LEDGER, "complete_through": stamp(SECOND), "lagging": True}
-        self.write = write(1, [first, second, progress(LEDGER, 3)])
+        self.write = write(1, [first, second, progress(LEDGER, 3, 2)])
         self.unknown = write(2, [line(3)], status=0)
         self.won = write(3, [won])
         self.lost = write(4, [lost], 422, acknowledged=0, refusal={"line": 1, "bad": True})
@@ -34,7 +34,7 @@ class CheckersTest(unittest.TestCase):
         listing = {"complete": True, "missing": [], "window": window, "records": [vertex(second)]}
         self.listing = read(16, TUPLES, {"device": LEDGER, "until": stamp(2)}, listing)
         self.why, self.again = why(13, first), why(14, first)
-        self.audit = export(20, LEDGER, [first, second, progress(LEDGER, 3)])
+        self.audit = export(20, LEDGER, [first, second, progress(LEDGER, 3, 2)])
         self.claims = export(21, CONTESTED, [won])
         self.attempts = [value for value in vars(self).values() if isinstance(value, Attempt)]
 

@@ -12,8 +12,9 @@ NOBODY = "check-nobody"
 LEDGER_KEYS = 4
 
 
-def progress(device: str, at: int) -> Json:
-    return {"device": device, "incarnation": 1, "time": stamp(at), "op": "progress"}
+def progress(device: str, at: int, after_seq: int) -> Json:
+    line = {"device": device, "incarnation": 1, "time": stamp(at), "op": "progress"}
+    return line | {"after_seq": after_seq}
 
 
 class Writer:
@@ -27,7 +28,7 @@ class Writer:
         self._api = api
 
     def send(self, through: int) -> bool:
-        lines = [*self.lines[self.saved :], progress(self.device, through)]
+        lines = [*self.lines[self.saved :], progress(self.device, through, len(self.lines))]
         if self._post(lines).status != 200:
             return False
         self.saved += len(lines) - 1

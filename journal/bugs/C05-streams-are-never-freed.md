@@ -22,3 +22,5 @@ Their time is below the floor, and reads as `expired`.
 **Cost.** Writers needed a trace of what was freed: see [L43](L43-freed-ids-take-other-content.md). `status` counts no records of freed streams.
 
 **Since then,** `status` says when a node is at its limit of streams, and what to do (`LimitsTest.streamsOfANode`). That is no fix, and this limit is no price of a right answer: it still needs [another stored format](../decisions/next-stored-format.md).
+
+**Freeing is undone** for streams of changes, since it [lost records](L1475-restarted-peer-copies-a-freed-incarnation-back.md). So every incarnation counts towards the limit for good. [Ended streams](../decisions/ended-streams.md) has the figures and the design that would end this.

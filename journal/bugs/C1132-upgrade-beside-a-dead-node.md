@@ -20,3 +20,5 @@ The finder's script passed. But files can be put back in place with no boot, and
 | 3 | a starts on this release | The same |
 
 1c5b57d keeps no state outside the cluster folder, and b hears nothing in either. So a and b act alike in both, and must wait.
+
+**Retired.** Releases before ca6e27d9 no longer run beside this one: see [K11](K11-older-node-ignores-a-second-switch.md). All nodes stop for such an upgrade, and the script is deleted.

@@ -1,4 +1,4 @@
-# C1626: a saved, unapplied repair hides a second fault (open)
+# C1626: a saved, unapplied repair hides a second fault
 
 **Found by** a model testing the fix of [C1403](C1403-half-applied-repairs-on-real-routers.md) on real FRR, which caused it. It showed in four histories.
 
@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `CauseSearch.aloneOrInSets` tries no sets while a router holds what a saved repair removes, however long. Faults that each suffice need a set.
 
-**Not fixed,** for lack of time, **and not undone:** with a loop for one of the faults, 183c517 gave no answer at all in 25 s. Left to try: search the moment before the save, or allow sets of two.
+**Fix.** While a router is late, `CauseSearch.partByPart` tries only sets in which each undo mends a part of the loss. That takes one step for each place of loss. It does not look for a smaller set, so the answer stays `in_flight`, but names the other line.
 
-**Test.** Its script in checks/known-bugs is expected to fail.
+**Not chosen.** To try all sets again: with a loop for one of the faults, 183c517 gave no answer at all in 25 s.
+
+**Test.** `FabricTest.aRepairThatIsSavedAndNotAppliedHidesNoSecondFault`, which failed before.

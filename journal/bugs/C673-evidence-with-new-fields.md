@@ -9,3 +9,5 @@
 **Test.** `LaterEvidenceTest`.
 
 **What remains.** The command of 8018822 still fails, and so do both scripts. Only a writer of its format, kept for its sake, could mend that. Upgrade the command with the nodes.
+
+**Retired.** Releases before ca6e27d9 no longer run beside this one: see [K11](K11-older-node-ignores-a-second-switch.md). Both scripts are deleted.

@@ -11,3 +11,5 @@
 **Tests.** `SweepFaultsTest.upgradedNodesWaitForOneThatTheyHaveNotHeardSince`.
 
 **Cost.** One small call a second between each two nodes. After an upgrade or a restore, a node that never comes up stops sweeps until it is replaced.
+
+**Retired.** Releases before ca6e27d9 no longer run beside this one: see [K11](K11-older-node-ignores-a-second-switch.md). The wait and its test are deleted. Such a node stays down until it is upgraded, and then takes on its peers' stubs.

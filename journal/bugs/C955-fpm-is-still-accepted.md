@@ -1,4 +1,4 @@
-# C955: FPM is still accepted, and can stall or crash a router
+# C955: FPM was still accepted, and could stall or crash a router
 
 **Found by** a model fixing [C685](C685-adapter-restart-crashes-zebra.md), as what that left.
 
@@ -6,13 +6,13 @@
 
 **Cause.** Both faults are zebra's.
 
-**Fixed in part.** The lab, `RealFrrTest`, `RealFlapTest` and `RealCasesTest` run the manual's script, and give no router an FPM address. FRR 10 was not installed, so `Frr10Test.listingsAloneGiveTheSameAnswer` replays its recording without FPM:
+**The first step.** The lab, `RealFrrTest`, `RealFlapTest` and `RealCasesTest` run the manual's script, and give no router an FPM address. FRR 10 was not installed, so `Frr10Test.listingsAloneGiveTheSameAnswer` replays its recording without FPM:
 all 8 steps give the same causes and completeness.
 
 **What failed.** `RealCasesTest` first started the scripts with the daemons, seconds before any router had its file. Case 25 then failed 4 times of 4, and case 08 once ([C1105](C1105-routers-recorded-before-they-are-configured.md)).
 Each script now starts with its router's file, which is when FPM began. Case 25 then passed 3 of 3.
 
-**Why FPM is not refused.** None of these was built:
+**Why FPM was not refused then.**
 
 | Option | Why not |
 |---|---|
@@ -21,8 +21,6 @@ Each script now starts with its router's file, which is when FPM began. Case 25 
 | Accept FPM only with an option | The same for all who lack the option, and no fix for the others |
 
 Most earlier bugs' scripts for FRR also feed the adapter by FPM alone, and could no longer run. A safe set-up is documented, and the adapter logs a warning at each FPM connection.
-
-**Test.** `checks/known-bugs/C955-fpm-crashes-zebra-on-evpn-leaves.sh` still fails.
 
 **Cost.** In the labs too, a router whose script is held up for 3 s now has a gap.
 
@@ -36,3 +34,22 @@ Most earlier bugs' scripts for FRR also feed the adapter by FPM alone, and could
 
 So hanging up does not end the stall, and repeats the connection at which an EVPN leaf crashes. Only closing the port ends both, and that was again not done: 1c5b57d's manual puts a relay before it, which would accept
 zebra and hang up for ever, and every router that runs the safe script would go unrecorded until it is given another port. It needs a release in which the listings have both ports.
+
+## The fix
+
+FPM is not read. Listings go to port 2621, and the adapter refuses to listen on 2620. A crashed router is worse than an upgrade step, and a router that is not recorded only makes answers incomplete.
+`AdapterCommandsTest` checks that the port is closed.
+
+All that only served FPM is deleted: its frames, the numbered next hops and groups, the table of which release omits which removal, the guess at VRFs in namespaces, and BMP's description of the release.
+A listing that ends as those beside FPM did is refused with a message. Diagnosis still reads `uneven` with `unchecked`, which stored records have.
+
+**What that showed.** `PaperFabric`, behind most of the adapter's tests, still fed FPM frames, so those tests ran code that no router could reach. It now sends listings. The first port sent one only at a change, and 23 of
+`BeyondTheRulesTest`'s 28 cases failed: records wait for the next listing, and real routers send one a second. With a listing whenever time passes, all pass with their assertions unchanged.
+The recording of FRR 10.3 lost its FPM lines, and its listings got today's ending.
+
+**Tests that went with it.** `NextHopGroupsTest`, the fuzz target `fpm`, `Frr10Test`'s cases without listings, one case each of `FeedsTest` and `StuckAdapterTest`, and two of `BeyondTheRulesTest` (a VRF reported as the main table, and an unchecked group).
+
+**Older scripts.** 26 scripts, kept outside the project, start their routers with FPM. `checks/port-to-listings FROM TO` copies a folder of them, and in each copy takes out the module and the `fpm address`, and starts
+the manual's script on each router. It touches no fault and no judge.
+
+**Cost.** A table of over 100,000 routes is not recorded.

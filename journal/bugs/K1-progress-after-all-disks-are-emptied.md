@@ -1,5 +1,7 @@
 # K1: a progress line vouched for records that no node remembered
 
+**Fixed** by the last section, which replaces the earlier fixes and their tests.
+
 **Found by** a model reading the journal.
 
 **How it showed.** Every data folder is emptied. A JSON writer's bare progress line is taken, and its device is complete without its records.
@@ -46,3 +48,33 @@ The seq is a lower bound, so a device with a second writer goes on. For a node t
 **Cost.** `record` parses a part that has progress lines before it sends it, and not meanwhile; not measured.
 
 **Still open** for a line with no `after_seq`, and for another writer's later records.
+
+## Every line names its seq
+
+The cause of all the above is one thing: a bare line meant "whatever is recorded", and only the writer knows what that should be. So a line now has `after_seq`, which may be 0, or follows its record in the same request. Any other is refused as bad, with the field's name.
+The earlier attempt refused only after a boot, so a power cut ended working writers. This rule fails on a writer's first day, when someone is watching.
+
+**Deleted.** The trial round (`Voter.tryMark`), `Losses` with its part of every survey and of the disk's note, and the guesses of `RecordLoader`. `RunStart` is what was left of `Losses`.
+Two waits went with them: after a crash with a peer away, and after a move of all nodes at once.
+
+**The seq is exact now.** It was a lower bound, which the guess then raised. A wrong seq cannot do harm by way of a replica that is behind, though I first feared so: a JSON batch is tentative until a second round, so the confirmed record displaces the mark (`NamedEndTest.evenByWayOfANodeThatLacksTheNextRecord`).
+
+**An opening line** was the last thing that needed a read, since a batch may say when its stream began only if the stream is new. Such a line now goes ahead in a batch of its own, which costs one more round for each frame that has any.
+
+**What `record` does with a line that follows no record of its input:**
+
+| Option | Result |
+|---|---|
+| Add 0 | Every old export opens. But a lone line into a cluster that was set up anew still vouches for lost records, which is this bug |
+| Ask the cluster | The guess again |
+| Refuse | Old exports fail: they open incarnations with such a line |
+| **Go by the rest of the input** (`AfterSeqs`) | The next record gives the seq. Other incarnations of the device, or `without`, show an export, and give 0. Left over is an old export of a device with one incarnation and no records, which has the very bytes of a writer's lone lines: it takes `--export` |
+
+A part of the input may end between an opening line and its record, so `record` holds back up to two such lines until it has read on.
+
+**Tests.** `NamedEndTest` replaces `GuessedEndTest`, with the same faults; the line is now a hole where it was "two disks". `ProgressLineTest`, `FeedTest` and `RecordingTest.oneThatNamesNoSeq*` have the rule itself, and the old code took the lines that they see refused.
+The tests of restores name the seq at which the restored cluster ends, which is what the node guessed before, so they ask the same of `RestoreGuard`.
+
+**Old exports over HTTP** were at first refused at each line that opens an incarnation, which `StoredDataTest` showed. A node now takes a bare line if the same request goes on to that incarnation's first record. That fix first took a line that was later than the record too, and so saved a mark which denied it; `record` did the same. The record must be later now.
+
+**Not done.** Most of `RestoreGuard`'s rules for progress lines now refuse what a hole would refuse anyway, and could go. While a cluster is upgraded from ca6e27d, an old node still takes bare lines, and new voters pass its trial as an empty batch. An old node refuses `after_seq` 0.

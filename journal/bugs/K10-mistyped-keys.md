@@ -15,6 +15,15 @@
 **A second fix.** No read by key finds a tuple that lacks that field, or an `attached` with no readable prefix, so a complete answer blamed an absence. Where a fault's packets are lost for want of a member, link or attachment of which the switch has no record,
 not even a removal, `KeylessEntries` reads that one table whole and names such tuples. It costs a read by key for those faults, and seldom the table.
 
-**What is left.** Such a tuple beside sound ones is still not found, nor is one on another losing switch than the first, and only `why` looks. Reading whole tables would cost every question, and refusing such tuples would stop programs that have
+**What was left then.** Such a tuple beside sound ones is still not found, nor is one on another losing switch than the first, and only `why` looks. Reading whole tables would cost every question, and refusing such tuples would stop programs that have
 a relation of the same name. A `link` to a switch that is named by digits alone is read, but named only if the trace gets there. A tuple that is found and lacks another field still makes the question fail.
-`aMisspelledMemberBesideASoundOneIsNamed` is expected to fail.
+
+**The third fix.** `why` checks the members of every switch on the path, and the links and attachments of every switch that loses packets for want of one. The index already holds keyless entries apart, so a switch that it follows costs no read.
+A member with neither `group` nor `next` may be of another relation, and is named only where a group is empty.
+`EntryCheck` now takes any tuple with a part of a table's key, and any `port_down`, for an entry. One that lacks a field is named in an incomplete answer, and the trace passes over it, as it did over a mistyped one.
+
+**Not chosen.** A filter that asks a replica for keyless rows alone. It would spare the transfer, but the stored postings cannot find a missing field, and the previous release could not answer it.
+
+**Tests.** `aMisspelledMemberBesideASoundOneIsNamed` was expected to fail. `anEntryThatLacksAFieldIsNamedOnAnySwitchOfThePath` is new. `PipelineTest` demanded the error, and now demands that `EntryCheck` names the field.
+
+**Cost.** For each switch that the index does not serve, as in an old window or with `--save`, one read of all its members, in one batch. It was not measured at scale. Earlier evidence lacks those reads, and shows its saved answer.

@@ -47,3 +47,24 @@ Three real nodes were stopped for 15 s with both their clocks, while an agent re
 **What remains.** The times in answers are still the old ones, as in any cluster whose wall clocks are wrong. An asker that sends no clock, or was frozen too, gets a stale answer for up to 4 s.
 The page sends none, since a browser would then be refused by the older nodes of a cluster that is being upgraded. By reading, a device whose backlog takes many batches is not called lagging, since its marks follow the old time.
 `ClockFaultTest.norWhileTheirWallClocksHaveYetToBeSetRight` is still expected to fail.
+
+## The page's clock, and slow askers
+
+The page now sends its clock too. A node of ca6e27d refuses the new headers from another node's page, so during that upgrade a page fails over only to upgraded nodes.
+
+A model's stress run noted that an asker whose clock is 4 s slow hides a freeze of 6 s: its lead is then 2 s. `AskerClocks` now puts a clock forward by its usual lag first.
+
+| The usual lag is | Result |
+|---|---|
+| The last reading | A request that queued at a paused node looks slow, so the next one would wait |
+| The least reading | A clock that is set back hides freezes for good |
+| **The first reading, and then any that two requests, 4 s or more apart, agree on** | Queued requests arrive together, with different readings. An asker whose very first request was delayed by over 3 s waits once |
+
+**Tests.** `AskerClocksTest.aSlowClockHidesNoFreeze` and the two after it, and the page's `the next node learns how long a question has waited, and by whose clock`.
+
+## No fix is possible for the rest
+
+Take two histories. In one, all nodes stand still for 20 s with their monotonic and wall clocks, and then a question comes from an asker that sends no clock, stood still too, or is new and 20 s slow. In the other, nothing stood still, and the same question comes at once.
+Every clock reading and every message is the same in both. In the second, P28 requires an answer that calls no healthy device lagging. So the nodes give that answer in the first too, until a wall clock is set right.
+
+The manual therefore assumes that some clock keeps running. `ClockFaultTest.norWhileTheirWallClocksHaveYetToBeSetRight` stays, and is expected to fail.

@@ -1,6 +1,6 @@
 # L1100: after a snapshot, an agent can use an id that a second writer had taken
 
-**Found by** a model fixing L986. **Open.**
+**Found by** a model fixing L986. **No fix is possible:** [the argument is L30's](L30-old-disk-votes.md#closed-no-fix-is-possible). It is an assumption in the manual, and [the aftermath](L9024-two-contents-for-one-id.md) is noticed.
 
 **How it showed.** In [L986's history](../decisions/who-writes-after-a-boot.md), W is the agent that holds the incarnation's claim, and X came from a clone of it or from a JSON writer. A successor that took the device over would do too.
 

@@ -77,5 +77,24 @@ Six classes about empty disks were run, 183 tests: `WrongMapTest`, `FoundingPowe
 So the second rule closes the bug in the simulation, and the folder need remember no grant. The third row is why it was not kept: every script that runs `init` and `serve` would wait for good.
 Eleven of this project's own checks do, some across releases, and so does the manual. Those changes, and the command and its route, could not be built and tested in the time that was left.
 
-**Left to do.** A command that gives the grant to nodes which are not serving yet, with the authority's credential. A mark by `init` in the hosts' folders, so that existing folders and `cluster up` need none. The step in the manual, the changelog and the checks.
-A folder of `init` that has gone back too, or a copy of it that missed the growth, would still grant.
+## Fixed: the grant
+
+**Rule.** Empty disks found a cluster only with a grant, which lists the members that the folder of `init` knows. A node takes it only if its own map has them all. The grant is kept in memory.
+
+| Choice | Why |
+|---|---|
+| Members, not the map's version | The version also rises when shards move. A cluster that never grew must be able to start again from its first folders |
+| Also where all disks are empty and the folders have a later map | Reading showed the same bug there: six nodes set up from folders of six, in a cluster that has nine. `WrongMapTest.norFromFoldersThatKnowOnlyPartOfTheGrowth` |
+| No mark by `init` that would exempt older folders | Those are the very folders that have the bug. A cluster with data never needs a grant, so an upgrade has no step |
+| None for one or two nodes | They cannot grow |
+| A node that can read the folder of `init` takes the grant from it as it starts | It reads the live folder, so this is as safe as the command. `cluster up` runs its nodes from that folder, and a host's folder has its path. So no script that runs on one machine had to change, which is what had stopped the first attempt |
+| Elsewhere, `cluster found` | It repeats the grant until every node serves, since a founder may restart |
+
+**Tests.** `WrongMapTest.norWhileNoneCan`, which was expected to fail, `emptyDisksWaitForTheGrant`, `aClusterWithDataNeedsNoGrant*`, and `FoundingTest`, with real processes.
+
+**A wrong guess.** The simulation passed, and the command then waited for good. A node refuses admins until it has heard its peers' revocations, and those routes need a founded cluster.
+The grant now passes that check, as `/metrics` does. It still needs an admin's credential that the node does not know to be revoked.
+
+**Cost.** One step for a new cluster on several machines.
+
+**What is assumed.** The folder of `init` is the one in which `node add` ran. One that has gone back too, or a copy that missed the growth, still grants.

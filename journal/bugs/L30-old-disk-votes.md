@@ -66,3 +66,17 @@ But c need not even be cut off: it is enough that X had yet to reach it, and c c
 `OldDiskTest.norOneThatHasItsMachinesMemory` is expected to fail.
 
 **That was wrong for a running node,** whose monotonic clock goes back with it. [It now finds that out](../decisions/snapshots-with-memory.md), and acts as after a boot. `OldDiskTest.norOneOfARunningNode*` failed before.
+
+## Closed: no fix is possible
+
+| | Harmless | Rolled back |
+|---|---|---|
+| 1 | a and c stop together | c stops, and a is snapshotted at that moment |
+| 2 | b dies | a and b acknowledge X. b dies, and a is put back |
+| 3 | a and c start | a and c start |
+
+At step 3, a and c hold the same bytes in both columns, and P81 requires them to record in the first. A model simulated both, with and without a boot, and all of about 870 messages were identical.
+So any rule does the same in both. It takes three faults, and [L1100](L1100-agent-after-a-rival-and-a-snapshot.md) a second writer too.
+TigerBeetle's manual and Kafka's KIP-856 also say that a voter which forgets can lose committed data.
+
+It is now an assumption in the manual. `OldDiskTest.norOneThatHasItsMachinesMemory` stays, and is expected to fail. [The aftermath](L9024-two-contents-for-one-id.md) is noticed.

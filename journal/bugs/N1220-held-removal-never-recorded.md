@@ -15,8 +15,10 @@ The script passed, but ordinary delete-then-add deploys got worse:
 | [N1350](N1350-plain-deploy-left-a-gap.md) | A faulty deploy left a gap, and no line was named | 3 of 8 | 0 of 8 |
 | [N1351](N1351-unrelated-port-in-a-deploy.md) | An unrelated port went down, and no line was named | 2 of 2 | 0 of 2 |
 
-Another attempt needs W1352 fixed first, and must let the records of ports and table misses wait too.
+**Fix.** The hold is deleted. A removal is recorded at once, with no origin, and again with its edit once the switch shows that the file was applied. Diagnosis takes the second record for the origin of the first
+(`ControlHistory.givesTheOriginOf`). Recording at once had been rejected, because every delete-then-add deploy would begin with an unrecorded change. The second record answers that, and no record waits, so N1350 and N1351 cannot come back.
 
-**Rejected.** Recording it at once without an origin. The loss in every delete-then-add deploy would then begin with an unrecorded change.
+**Tests.** `OriginsTest.anEditedFlowThatIsDeletedAndSoonAddedAgainWasAbsentMeanwhile` takes the script's place. `BridgeTest` demanded that every record of a removal cite the edit, which forbids recording at once.
+It now demands that the removal is recorded before anything else is heard, and that each of its keys is recorded again, citing exactly the edit. `OriginsTest.alsoIfAnUnusedPortGoesDownInTheMiddleOfTheDeploy` checks the answer for the same history.
 
-**Test.** It is open. Its script is in checks/known-bugs.
+**Cost.** If the same flow is back before the rest of the file, its absence has no origin, and an answer about that moment is incomplete. A removal in a deploy takes two records.

@@ -8,4 +8,4 @@
 
 **Fix.** That attempt was undone.
 
-**Test.** `BridgeTest`, which fails with the attempt put back.
+**Test.** `BridgeTest`, and `OriginsTest.alsoIfAnUnusedPortGoesDownInTheMiddleOfTheDeploy`. Since N1220's fix no removal is held.

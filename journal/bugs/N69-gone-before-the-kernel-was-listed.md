@@ -20,3 +20,6 @@
 **Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.
 
 [N1300](N1300-deleted-route-to-a-servers-port.md)'s evidence was weighed for it, and does not carry over. A neighbour on a bridge names no port, and one that has no forwarding entry is also a server that is idle or turned off.
+
+**No fix is possible.** One switch lost a server's port before the adapter started. Another never had that port, or that server. Their listings are equal, and so are their probes and their inventory, which names no servers. One answer must serve both. To call it incomplete would leave every healthy fabric incomplete for ever. "No fault seen", with what it takes on trust in `context.assumed`, is true of both.
+So this is an assumption in the manual, and no longer a known issue. `KernelListingTest.aServersPortThatWentBeforeTheFirstListingIsSelective` stays, and is expected to fail.

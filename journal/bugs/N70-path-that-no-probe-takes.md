@@ -15,3 +15,6 @@
 **Cost.** A pair with over four paths needs more addresses, or `hash=ports`, for a complete `no_fault`. A new optional value field, `by_addresses`.
 
 **Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.
+
+**No fix is possible.** In one history a path drops everything, and no probe is hashed to it. In the other that path is sound. All probes arrive in both, and none records its path. One answer must serve both. To call it incomplete would leave every healthy fabric incomplete for ever. "No fault seen", with what it takes on trust in `context.assumed`, is true of both.
+So this is an assumption in the manual, and no longer a known issue. `ProbeCoverageTest.noPathIsLeftToChance` stays, and is expected to fail.

@@ -13,3 +13,6 @@
 **Tests.** `KernelListingTest.anAddressThatIsTakenFromAMachineWhichJustAnsweredIsSelectiveForAMinute`, and `KernelListingTest.aServersAddressThatAnotherMachineAnsweredForIsSelective`, expected to fail.
 
 **Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.
+
+**No fix is possible.** In one history a neighbour has the wrong Ethernet address. In the other that same address is the server's. Nothing records the true one, so the listings and the probes are equal. One answer must serve both. To call it incomplete would leave every healthy fabric incomplete for ever. "No fault seen", with what it takes on trust in `context.assumed`, is true of both.
+So this is an assumption in the manual, and no longer a known issue. `KernelListingTest.aNeighbourThatWasWronglyLearnedBeforeTheFirstListingIsSelective` stays, and is expected to fail.

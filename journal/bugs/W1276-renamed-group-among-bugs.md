@@ -4,6 +4,10 @@
 
 **How it shows.** One buggy deploy stops a route. A second, with a bug elsewhere, adds a group. A harmless one points the stopped route at that group and removes the old one. It is named with the real bugs.
 
-**Cause.** Not found. The guess was that undoing the first bug does not bring the old group back, since its removal counts as a rewrite into the new one. Taking such a rewrite along in `EditGraph.stopsReading` did not mend the seed, and was taken back.
+**Cause.** Undoing the first bug brings back a rule that reads the old group. The harmless deploy had removed that group's rule, and `EditGraph` did not bring it back too. So the replay needed that deploy undone as well.
 
-**Test.** `TangledDeploysTest.aGroupsRenamingThatBeganBesideABugIsNoCause` is expected to fail.
+**Fix.** A rule that is brought back takes along the rule for its premise, if that was removed later, in a release in which some rule stopped reading it.
+
+**What failed.** Taking the rewrite into the new group along in `EditGraph.stopsReading`. It did not mend the seed.
+
+**Test.** `TangledDeploysTest.aGroupsRenamingThatBeganBesideABugIsNoCause` failed before. 700 more histories pass.

@@ -1,6 +1,6 @@
 # W1320: confirmed answers that were right only by another timing
 
-**Found by** a model running [480 unused incidents](W1320-wrong-answers-on-480-unused-incidents.md). The four seeds share the judge's words, and no cause. One is fixed, and three are open.
+**Found by** a model running [480 unused incidents](W1320-wrong-answers-on-480-unused-incidents.md). The four seeds share the judge's words, and no cause. Two are fixed, and in two the judge demands more than is promised.
 
 ## 27030084, fixed: flaps displaced what filled a table
 
@@ -19,7 +19,7 @@ Every test passed, and `FilterJudge` accepts either answer. Only a comparison of
 
 **Cost.** A replay for each edit of such a line. The causes of those 3,000 filters are as before.
 
-## 27030036, open: only the first freed entry caught up
+## 27030036, fixed: only the first freed entry caught up
 
 **How it showed.** A link that was back up was named beside a dead switch and a slow withdrawal.
 
@@ -29,11 +29,13 @@ With those caught up the packets died at the spine, so both guesses seemed to ne
 **Tried, and undone.** `UndoResults.byCatchingUp` followed the packets, and freed the entries that they then met, until there were no more. The answer had the two true causes, with the link as possible, and was `in_flight`.
 But on the first 60 incidents of `compare.py` incomplete answers rose from 157 to 188, in seeds 61800020, 37, 40 and 50. None turned wrong. I did not find out whether the records really leave those 31 open.
 
-**Next to try.** Going further only for entries that also wait for a change that is not undone, as these waited for the link's repair.
+**Fix.** No further replay. A failure that is over needs undoing only because its repair is late. If another change of the same set is still on its way, that may be what holds the repair up, so `UndoResults` calls the failure `possible`.
 
-## Open, and not attempted in the product
+**Test.** `HardMomentsTest`, with this seed. **Cost.** 6 of 4,800 answers turned incomplete. Two broader downgrades cost 30 more in 2,400.
 
-In both, the answer names the failed link, and the judge wants a second cause that is enough alone. I believe that the judge errs. It is unchanged, and nobody else has checked this.
+## Not wrong answers
+
+In both, the answer names the failed link, and the judge wants a second cause that is enough alone. The judge errs, and is unchanged, so `sim generate` still calls these two wrong.
 
 **27030344.** The judge wants c4, a route pinned at tor-7. At the moment, 4.1705, c4 has reached no app, and the rerun without it loses the same packets at agg-0-1, from 3.968 to 7.722.
 The oracle takes that leak for a transient in the rerun, and for moved in the real run. Without the pin, rerouting moves the loss to tor-7, where c1 has had a leak since 4.767, so no leak is begun by the failure.
@@ -43,4 +45,4 @@ Undoing c4 restores no packet: the link was the pair's only way.
 Without c1 they come apart, and the rerun has writes that the real run never made. On the real timetable they keep the packets from the dead next hop from 18.394 to 18.587, and the moment is 18.4725.
 So c1 is a cause only by shortening a queue, which `Rescheduled` is meant to leave out.
 
-**Test of the three open seeds.** checks/known-bugs/W1320-confirmed-by-a-timing-that-never-was.sh.
+**Test.** `HardMomentsTest.aChangeThatActsOnlyByTheTimingOfARerunIsNoSecondCause` replaces the script that was expected to fail. It demands the one cause, the place, the share and the beginning, and that the judge has no other complaint.

@@ -8,4 +8,4 @@
 | W1321 | 222, 249, 460 | An observed share that is not the run's count: by 0.003 in the last two |
 | W1322 | 44, 50, 257 | A late `began`, a trigger that began nothing, and a missing cause |
 
-**Tests.** The three scripts of these ids in checks/known-bugs.
+**Tests.** See each id's own entry.

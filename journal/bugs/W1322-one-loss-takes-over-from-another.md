@@ -11,11 +11,11 @@ In 60 other incidents none turned wrong, and 150 answers were incomplete before 
 
 **27030044, a late `began`.** One address has had no route since 97.076, and a switch that fails at 102.396 takes all the packets. Both precede the window.
 `Choice` sets the older outage apart and lists it as earlier, while `Outages.branches` charges the failure with all headers. So `began` is that of the newer
-outage alone, though the headers and the causes cover both. The judge is right by P123. Not attempted: dating a loss by all that it is charged with would
-also date a blackhole by any old deny beneath it.
+outage alone, though the headers and the causes cover both. The judge is right by P123. Dating a loss by all that it is charged with would
+also date a blackhole by any old deny beneath it. So `Choice` joins the two only where all of the older outage's packets end at the newer one's dead member, since a replay must deliver all that such a member takes.
 
 **27030257, a missing cause.** A ToR fails at 14.728, and a shutdown of its only link takes the source's route at 15.653. The answer confirms the shutdown alone,
-though without it the packets die before the dead ToR. Suspected, and not traced: `HiddenTransients` excuses that dead member in the replay, taking the
-shutdown's own writes for rerouting, though the replay has undone them. Not attempted.
+though without it the packets die before the dead ToR. `HiddenTransients` excused that dead member in the replay, as one that routing would avoid.
+There is no way around a rack's last switch, as `Transients` knew of real loss. Both now use that one rule.
 
-**Tests.** `OverlappingLossesTest` for the first. The other two stay open, in the script of this id in checks/known-bugs.
+**Tests.** `OverlappingLossesTest` for the first, and `HardMomentsTest` for the other two, which failed before. No answer was seen to turn incomplete for either.

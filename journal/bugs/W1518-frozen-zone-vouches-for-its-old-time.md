@@ -1,4 +1,4 @@
-# W1518: a zone that was frozen for long can vouch for its own old time (open)
+# W1518: a zone that was frozen for long can vouch for its own old time (no fix is possible)
 
 **Found by** a model checking the promises under faults, at 183c517.
 
@@ -14,6 +14,8 @@ It showed in 2 of 2 runs with that node paused for 1.5 s, and in about one freez
 | Never take the own zone's word | No question about the present while the other zone is down, which P28 forbids for one dead node |
 | Wait some seconds for the other zone | The same bug behind a longer pause, and that wait at each death of the third node |
 
-What [K5](K5-old-time-after-all-nodes-froze.md) does with the asker's clock applies here too. The script sends none, and was not tried with one.
+What [K5](K5-old-time-after-all-nodes-froze.md) does with the asker's clock applies here too. The commands and the page send theirs. The script sends none; a model's copy that did passed, in one run.
+
+For an asker without a clock, the two histories above give the same readings and messages, and P28 requires an answer in the one where the third node has died. So this falls under the manual's assumption that some clock keeps running: here, one that the answering node can hear.
 
 **Test.** Its script in checks/known-bugs is expected to fail.

@@ -52,6 +52,8 @@ const reversed = ({ src, dst, protocol, src_host, dst_host }: Parameters) => ({
 
 export function Facts({ answer }: { answer: Answer }) {
   const { loss, context, racks, window } = answer;
+  const oneWay = context.way_back !== null;
+  const back = [...(context.way_back ? [context.way_back] : []), ...context.way_back_earlier];
   const fact = (name: string, text: ComponentChildren) =>
     text && (
       <>
@@ -67,8 +69,19 @@ export function Facts({ answer }: { answer: Answer }) {
           `rack ${racks.src} to rack ${racks.dst}: ${lost(loss, context.traffic?.probes)} (${loss.evidence})`,
         )}
       {loss && loss.headers.length > 0 && fact("Only", list(loss.headers))}
-      {loss && fact("When", lasted(loss, answer.complete))}
+      {loss && fact("When", lasted(loss, answer.complete, oneWay))}
       {fact("Repair", repair(answer))}
+      {back.map((each) =>
+        fact(
+          "Way back",
+          <>
+            <b>{each.ended ? "Was broken:" : "BROKEN:"}</b> {lost(each)}, from{" "}
+            {each.began ? time(each.began) : "a time that this window does not show"}
+            {each.ended ? ` until ${time(each.ended)}` : ", and still at the end of the window"}.{" "}
+            <Go to={{ ...reversed(here()), ...ends(window) }}>Ask why</Go>
+          </>,
+        ),
+      )}
       {context.unexplained &&
         fact("Also lost", `${lost(context.unexplained)}, ${lasted(context.unexplained)}`)}
       {fact("First differs", difference(answer))}
@@ -81,6 +94,12 @@ export function Facts({ answer }: { answer: Answer }) {
         ),
       )}
       {inferred(answer.vertices).map((text) => fact("Inferred", text))}
+      {context.other_vrfs.map((each) =>
+        fact(
+          "Not traced",
+          `VRF ${each.vrf}, which has entries for these addresses on ${list(each.devices)}`,
+        ),
+      )}
       {context.unseen.map((each) => fact("Not seen", `on ${list(each.devices)}: ${each.part}`))}
       {[...new Set(context.unseen.map((each) => each.advice))].map((each) =>
         fact("To check", each),
@@ -108,14 +127,6 @@ export function Facts({ answer }: { answer: Answer }) {
           </>,
         ),
       )}
-      {context.way_back &&
-        fact(
-          "Way back",
-          <>
-            <b>BROKEN:</b> {lost(context.way_back)}.{" "}
-            <Go to={{ ...reversed(here()), ...ends(window) }}>Ask why</Go>
-          </>,
-        )}
       {context.traffic?.stopped_sending &&
         fact("Source", `stopped sending at ${time(context.traffic.stopped_sending)}`)}
       {context.sampled.map((at) =>
@@ -124,8 +135,17 @@ export function Facts({ answer }: { answer: Answer }) {
           `${at.device}: ${plural(at.samples, "sample")} of roughly ${count(at.estimate)} packets; ${count(at.dropped)} of the samples dropped; the last at ${time(at.last)}`,
         ),
       )}
-      {context.earlier.map((each) => fact("Earlier", `${lost(each)}, ${lasted(each)}`))}
-      {context.transients.map((each) => fact("Transient", `${lost(each)}, ${lasted(each)}`))}
+      {context.earlier.map((each) =>
+        fact("Earlier", `${lost(each)}, ${lasted(each, true, oneWay)}`),
+      )}
+      {answer.earlier_omitted > 0 &&
+        fact(
+          "Not listed",
+          `other outages: ${count(answer.earlier_omitted)}. Ask about a shorter window.`,
+        )}
+      {context.transients.map((each) =>
+        fact("Transient", `${lost(each)}, ${lasted(each, true, oneWay)}`),
+      )}
       {context.unused.map((each) =>
         fact(
           "Unused",

@@ -148,11 +148,11 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
           {gaps.length === 0 ? (
             <p class="quiet">None.</p>
           ) : (
-            <Table heads={["Device", "From", "For"]}>
-              {gaps.slice(0, LISTED).map(({ device, from, to }) => (
+            <Table heads={["Device", "In", "From", "For"]}>
+              {gaps.slice(0, LISTED).map(({ device, stream = "state", from, to }) => (
                 <Row
-                  key={device + from}
-                  cells={[device, time(from), to ? span(from, to) : "still open"]}
+                  key={device + stream + from}
+                  cells={[device, stream, time(from), to ? span(from, to) : "still open"]}
                 />
               ))}
             </Table>

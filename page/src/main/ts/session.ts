@@ -2,8 +2,16 @@
 
 const KEY = "fabricwise.session";
 const AWAITED = "fabricwise.awaited";
+const ASKER = "fabricwise.asker";
 
 export const token = () => localStorage.getItem(KEY);
+
+/** Names this browser's clock, so that a node holds one that is merely fast only once. */
+export function asker(): string {
+  const id = localStorage.getItem(ASKER) ?? crypto.randomUUID();
+  localStorage.setItem(ASKER, id);
+  return id;
+}
 
 export function signOut() {
   localStorage.removeItem(KEY);

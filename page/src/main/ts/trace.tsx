@@ -1,8 +1,9 @@
 // The ways between two racks at one moment, healthy or not.
 
+import { useEffect } from "preact/hooks";
 import { type Parameters, useReply } from "./cluster";
 import { Limits, Shown } from "./notices";
-import { Form, Go } from "./place";
+import { address, Form, Go } from "./place";
 import type { TracedWay } from "./replies";
 import { Row, Table } from "./table";
 import { list, outcomes, share, time } from "./words";
@@ -27,14 +28,19 @@ export function Trace({ place }: { place: Parameters }) {
         ))}
         <button type="submit">Trace</button>
       </Form>
-      {place.src && place.dst && <Ways question={place} />}
+      {place.src && place.dst && <Ways question={place} pinsAddress />}
     </>
   );
 }
 
-export function Ways({ question }: { question: Parameters }) {
+export function Ways({ question, pinsAddress }: { question: Parameters; pinsAddress?: boolean }) {
   const { src, dst, at, port, protocol, src_host, dst_host } = question;
   const loaded = useReply("trace", { src, dst, at, port, protocol, src_host, dst_host });
+  // An age, or no time, would give whoever opens the address another moment.
+  const link = pinsAddress && loaded.reply && address({ ...question, at: loaded.reply.at });
+  useEffect(() => {
+    if (link) history.replaceState(null, "", link);
+  }, [link]);
   return (
     <section aria-label="Ways">
       <Shown loaded={loaded}>

@@ -106,6 +106,10 @@ export function recordedByHand(): string {
   add("edge-gappy", 0, "link", { peer: "edge-100" }, {}, given);
   const gap = { stream: "state", from: at(5), to: at(6), reason: "overload" };
   add("edge-gappy", 6, "gap", {}, gap, { op: "gap" });
+  for (const stream of ["counts", "packets"]) {
+    const shed = { stream, from: at(7), to: at(10), reason: "overload" };
+    add("edge-shedding", 10, "gap", {}, shed, { op: "gap" });
+  }
   for (const device of last.keys())
     lines.push({ device, incarnation: 1, time: at(60), op: "progress" });
   return lines.map((each) => JSON.stringify(each).replaceAll(`"${COOKIE}"`, COOKIE)).join("\n");

@@ -12,15 +12,13 @@ for leaf in a b; do for far in x y h; do cable $leaf $far; done; done
 
 start() { # ROUTER NUMBER INTERFACE_LINES BGP_LINES
   mkdir $1; : >$1/vtysh.conf; chown -R frr:frr $1
-  for feed in fpm:2620 bmp:1790; do
-    on $1 socat -u TCP-LISTEN:${feed#*:} CREATE:$1.${feed%:*} >&2 &
-  done
-  for daemon in mgmtd 'zebra -M dplane_fpm_nl' staticd 'bgpd -M bmp'; do
+  on $1 socat -u TCP-LISTEN:1790 CREATE:$1.bmp >&2 &
+  for daemon in mgmtd zebra staticd 'bgpd -M bmp'; do
     on $1 sh -ec 'for path in /etc/frr /run/frr /var/lib/frr; do mount --bind "$0" $path; done; exec "$@"' \
       "$W/$1" /usr/lib/frr/$daemon -P 0 >&2 &
     sleep 0.7
   done
-  printf '%b\n' 'frr defaults datacenter' 'fpm address 127.0.0.1 port 2620' "$3" "router bgp 6500$2" \
+  printf '%b\n' 'frr defaults datacenter' "$3" "router bgp 6500$2" \
     " bgp router-id 192.0.2.$2" ' bgp bestpath as-path multipath-relax' ' neighbor UP peer-group' \
     ' neighbor UP remote-as external' ' neighbor UP timers connect 1' "$4" ' bmp targets fabricwise' \
     '  bmp monitor ipv4 unicast pre-policy' '  bmp monitor ipv4 unicast post-policy' \
@@ -39,12 +37,10 @@ step() { # NAME SECONDS
   sleep $2; echo "step $1"
   for router in a b x y; do
     echo "$router conf $(base64 -w0 $router.conf)"
-    for feed in fpm bmp; do
-      tail -c +$((${sent[$router.$feed]:-0} + 1)) $router.$feed >news
-      sent[$router.$feed]=$((${sent[$router.$feed]:-0} + $(stat -c %s news)))
-      [ ! -s news ] || echo "$router $feed $(base64 -w0 news)"
-    done
-    echo "$router routes $({ on $router ip route save table all; printf '\0\0\0\0'; } | base64 -w0)"
+    tail -c +$((${sent[$router]:-0} + 1)) $router.bmp >news
+    sent[$router]=$((${sent[$router]:-0} + $(stat -c %s news)))
+    [ ! -s news ] || echo "$router bmp $(base64 -w0 news)"
+    echo "$router routes $({ on $router ip route save table all; printf '\1\0\0\0'; } | base64 -w0)"
   done
 }
 typed() { vtysh --vty_socket "$W/$1" --config_dir "$W/$1" -c configure -c 'interface h' -c "$2" >&2; }

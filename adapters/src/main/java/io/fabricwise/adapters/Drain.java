@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Empties a socket on a thread of its own, however slowly the bytes are used. A device must never
- * wait for its watcher: zebra stops announcing changes while its FPM socket is full. So when the
- * backlog outgrows its room the socket is closed, which the reader sees as a failure.
+ * wait for its watcher. So when the backlog outgrows its room the socket is closed, which the
+ * reader sees as a failure.
  */
 public final class Drain extends InputStream {
   /** A reader that can do without the next byte calls {@link #await} first. */

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * of its uptime lies between them than passed here from the first frame to the second reply. Slow
  * replies, a stepped clock and a restarted recorder cannot have that effect.
  *
- * <p>Recorders that stood still too cannot show it. Then only the machine's {@link SleepMeter} can,
- * and the stamps are early until the recorders have made up for the sleep.
+ * <p>Recorders that stood still too cannot show it. Then the machine's {@link SleepMeter} can, or a
+ * leap of most recorders' wall clocks, which nothing tells from a pause of them all. The stamps are
+ * early until the recorders have made up for it.
  *
  * <p>Until replies have <em>vouched</em> for a stamp, a mark passes it only under a {@link
  * io.fabricwise.wire.Proviso}. So no question sees a misdated change as complete before its gap.
@@ -38,7 +39,7 @@ final class Suspensions {
   /** The clock is right again at {@code dueOffset}. */
   private record Sleep(long dueOffset, OptionalLong firstReplyAt) {}
 
-  private record Exchange(long sentAt, long stampAtSending, long uptime) {}
+  private record Exchange(long sentAt, long stampAtSending, long uptime, int wallLeaps) {}
 
   private record Witness(long vouched, long heardAt) {}
 
@@ -107,11 +108,27 @@ final class Suspensions {
         message.getUptime() == 0
             ? null
             : latest.put(
-                node, new Exchange(flight.sentAt, flight.stampAtSending, message.getUptime()));
+                node,
+                new Exchange(
+                    flight.sentAt,
+                    flight.stampAtSending,
+                    message.getUptime(),
+                    message.getWallLeaps()));
     long here = before == null ? 0 : reply.ticks() - before.sentAt();
     boolean stoodStill =
         before != null && message.getUptime() - before.uptime() > here + here / DRIFT_DIVISOR;
-    boolean vouches = !behind || (before != null && !stoodStill && misdatedSince.isEmpty());
+    long wallTime = message.getClusterTime() + message.getWallLead();
+    if ((message.getWallLead() > 0
+            || (before != null && message.getWallLeaps() > before.wallLeaps()))
+        && clock.isBehind(wallTime, reply.ticks())) {
+      long due =
+          Math.max(wallTime - reply.ticks(), sleep == null ? Long.MIN_VALUE : sleep.dueOffset());
+      sleep = new Sleep(due, OptionalLong.empty());
+      doubtFrom(vouchedThrough + 1);
+    }
+    boolean vouches =
+        !message.getTimeInDoubt()
+            && (!behind || (before != null && !stoodStill && misdatedSince.isEmpty()));
     heard(node, vouches ? flight.stampAtSending - 1 : 0, reply.ticks());
     if (before != null && stoodStill && behind) {
       clusterTime = message.getClusterTime();

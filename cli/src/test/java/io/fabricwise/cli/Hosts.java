@@ -35,7 +35,7 @@ final class Hosts implements AutoCloseable {
     return Files.readString(logFile(name));
   }
 
-  private Path logFile(String name) {
+  Path logFile(String name) {
     return shell.folder().resolve(name + ".log");
   }
 

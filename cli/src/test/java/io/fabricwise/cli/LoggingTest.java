@@ -3,7 +3,7 @@ package io.fabricwise.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.agent.GrpcTransport;
+import io.fabricwise.agent.DirectTransport;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.local.LocalCluster;
 import java.io.ByteArrayOutputStream;
@@ -18,7 +18,7 @@ class LoggingTest {
   /** Says whether logging is ready by the time that an agent could start its threads. */
   static final class AgentStart {
     public static void main(String[] arguments) throws ReflectiveOperationException {
-      var _ = new GrpcTransport(ClusterFolder.read(Path.of(arguments[0])));
+      var _ = new DirectTransport(ClusterFolder.read(Path.of(arguments[0])));
       // Every public call would set it up.
       Field provider = LoggerFactory.class.getDeclaredField("PROVIDER");
       provider.setAccessible(true);

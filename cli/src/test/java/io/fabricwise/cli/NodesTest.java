@@ -84,7 +84,12 @@ class NodesTest {
     try (Stream<Path> files = Files.walk(host)) {
       assertThat(files.filter(Files::isRegularFile).map(file -> host.relativize(file).toString()))
           .containsExactlyInAnyOrder(
-              "cluster.json", "map.json", "fabricwise.conf", "ca.pem", "recorder-1/credential.pem");
+              "cluster.json",
+              "map.json",
+              "fabricwise.conf",
+              "ca.pem",
+              "init-folder",
+              "recorder-1/credential.pem");
     }
     assertThat(
             shell.run("serve", "--cluster", host.toString(), "--node", "recorder-0").exits(2).err())

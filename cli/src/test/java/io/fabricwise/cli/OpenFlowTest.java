@@ -165,6 +165,7 @@ class OpenFlowTest {
 
   private void assertGapAt(Instant moment) {
     assertThat(recorded().gaps())
+        .filteredOn(gap -> gap.stream().equals("state"))
         .anyMatch(gap -> !gap.from().isAfter(moment) && gap.to().isAfter(moment));
     Answer answer =
         Json.read(api.why(Question.of("1", "2").during(moment, moment)).join(), Answer.class);

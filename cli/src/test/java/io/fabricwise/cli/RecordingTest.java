@@ -46,6 +46,10 @@ class RecordingTest {
         .formatted(device, seq, seq, seq, text, seq);
   }
 
+  private static String progress(String device, int second, long afterSeq) {
+    return progress(device, second).replace("}", ",\"after_seq\":" + afterSeq + "}");
+  }
+
   private static String progress(String device, int second) {
     return """
         {"device":"%s","incarnation":1,"time":"2026-03-01T10:00:%02d.000000Z","op":"progress"}
@@ -87,13 +91,55 @@ class RecordingTest {
   /** K1. */
   @Test
   void aProgressLineThatNamesASeqWhichTheClusterLacksIsAHole() throws Exception {
-    String named = progress("named", 5).replace("}", ",\"after_seq\":2}");
+    String named = progress("named", 5, 2);
     for (String before : List.of("", line("named", 1, "a"), "")) {
       assertThat(shell.pipe(before + named, "record", "-").exits(2).err()).contains("a hole");
     }
 
     shell.pipe(line("named", 2, "b") + line("named", 3, "c"), "record", "-").exits(0);
-    shell.pipe(named, "record", "-").exits(0);
+    assertThat(shell.pipe(named, "record", "-").exits(2).err()).contains("seq 3 is recorded");
+    shell.pipe(progress("named", 5, 3), "record", "-").exits(0);
+  }
+
+  /** K1. Nothing tells this device from one whose records are lost. */
+  @Test
+  void oneThatNamesNoSeqIsRefusedUnlessItsInputIsAnExport() throws Exception {
+    String lines = progress("unnamed", 1) + progress("unnamed", 5);
+
+    assertThat(shell.pipe(lines, "record", "-").exits(2).err()).contains("line 1", "after_seq");
+    assertThat(shell.run("status", "--json").out()).doesNotContain("unnamed");
+
+    shell.pipe(lines, "record", "--export", "-").exits(0);
+    assertThat(export("unnamed")).isEqualTo(progress("unnamed", 1, 0) + progress("unnamed", 5, 0));
+  }
+
+  /** The padding makes the first part end with the opening line. */
+  @Test
+  void anOlderExportsOpeningLineIsTakenThoughItsRecordIsInTheNextPart() throws Exception {
+    String first = line("wide", 1, "a").replace("\n", " ".repeat(200_000) + "\n");
+    String opening = progress("widened", 0).replace("\n", " ".repeat(100_000) + "\n");
+
+    shell
+        .pipe(first + opening + line("widened", 1, "a") + progress("widened", 5), "record", "-")
+        .exits(0);
+    assertThat(export("widened")).startsWith(progress("widened", 0, 0));
+  }
+
+  /** W9019. */
+  @Test
+  void statusListsGapsInCountsAndPackets() throws Exception {
+    String gap =
+        """
+        {"device":"shedding","incarnation":1,"seq":%d,"time":"2026-03-01T10:00:09Z","op":"gap","value":{"stream":"%s","from":"2026-03-01T10:00:03Z","to":"2026-03-01T10:00:05Z","reason":"overload"}}
+        """;
+    shell.pipe(gap.formatted(1, "counts") + gap.formatted(2, "packets"), "record", "-").exits(0);
+
+    assertThat(shell.run("status", "--json").json().get("devices"))
+        .filteredOn(device -> device.get("device").asText().equals("shedding"))
+        .flatMap(device -> device.get("gaps").findValuesAsText("stream"))
+        .containsExactly("counts", "packets");
+    assertThat(shell.run("status").out())
+        .containsPattern("shedding.*gap in counts from .*10:00:03.*gap in packets");
   }
 
   @Test
@@ -102,7 +148,7 @@ class RecordingTest {
 
     shell
         .pipe(
-            progress("quiet", 0) + progress("restarting", 0) + restarted + progress("quiet", 6),
+            progress("quiet", 0, 0) + progress("restarting", 0) + restarted + progress("quiet", 6),
             "record",
             "-")
         .exits(0);
@@ -150,7 +196,7 @@ class RecordingTest {
   @Test
   void aFileSavedOnWindowsExportsAsTheCleanOneAndCanBeRecordedTwice() throws Exception {
     String clean =
-        line("windows", 1, "größe 租户") + line("windows", 2, "b") + progress("windows", 9);
+        line("windows", 1, "größe 租户") + line("windows", 2, "b") + progress("windows", 9, 2);
     String saved =
         "\uFEFF"
             + clean.replace("\n", "\r\n\r\n").replace("10:00:02.000000Z", "11:00:02+01:00").strip();
@@ -211,13 +257,13 @@ class RecordingTest {
   }
 
   @Test
-  void progressOnItsOwnFollowsWhatIsRecordedAndClosesThePast() throws Exception {
+  void progressOnItsOwnClosesThePast() throws Exception {
     shell.pipe(line("closed", 1, "a"), "record", "-").exits(0);
-    shell.pipe(progress("closed", 5), "record", "-").exits(0);
+    shell.pipe(progress("closed", 5, 1), "record", "-").exits(0);
 
     shell.pipe(line("closed", 2, "too late"), "record", "-").exits(2);
 
-    assertThat(export("closed")).isEqualTo(line("closed", 1, "a") + progress("closed", 5));
+    assertThat(export("closed")).isEqualTo(line("closed", 1, "a") + progress("closed", 5, 1));
     assertThat(
             shell
                 .run("explain", "closed", "note", "n=1", "--at", "2026-03-01T10:00:04Z")

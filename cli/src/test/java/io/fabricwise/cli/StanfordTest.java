@@ -189,7 +189,9 @@ class StanfordTest {
                             "time",
                             Times.format(time),
                             "op",
-                            "progress"))));
+                            "progress",
+                            "after_seq",
+                            seqs.get(device)))));
     return lines;
   }
 

@@ -228,6 +228,7 @@ public record ClusterFolder(Path path, String id, ClusterMap map, Path credentia
     Credential.read(asNode(name).credential()).write(copy.asNode(name).credential());
     copy.describe(this);
     config().write(other);
+    InitFolder.noteIn(other, this);
     // A host that is set up again from its folder must know that the cluster has grown.
     for (String node : names()) {
       if (existsAt(other.resolveSibling(node))) {

@@ -40,6 +40,22 @@ class ExplainTest {
   }
 
   @Test
+  void partOfAKeyListsTheKeysThatHaveIt() {
+    Tuple pinned = TinyFabric.route("pinned", TinyFabric.rack(2), "discard", "");
+    fabric.at(1).insert("tor-0", pinned, null);
+    RecordId removal = fabric.at(2).add("tor-0", Op.DELETE, pinned, null);
+    History history = fabric.through(4);
+    Tuple.Key part = Tuple.of("route", Map.of("dst", TinyFabric.rack(2)), Map.of()).key();
+    Tuple.Key other = Tuple.of("route", Map.of("dst", TinyFabric.rack(9)), Map.of()).key();
+
+    Explanation.LongerKeys keys = diagnoser.explain(history, "tor-0", part, null).longerKeys();
+
+    assertThat(keys.versions()).map(Explanation.Version::held).containsExactly(true, false);
+    assertThat(keys.versions().getLast().id()).isEqualTo(removal);
+    assertThat(diagnoser.explain(history, "tor-0", other, null).longerKeys()).isNull();
+  }
+
+  @Test
   void aCauseCitedByKeyIsTheVersionOfItsTime() {
     RecordId old = fabric.at(1).insert("app", fact("a"), null);
     RecordId effect =

@@ -166,6 +166,38 @@ class IdleDenyBesideFaultsTest extends FilterCase {
     assertThat(whySince(5).causes()).map(RootCause::vertex).contains(used);
   }
 
+  /** W9001. The host may have come into use while its own drops could not be told. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aHostsSilenceDoesNotOutlastAWiderFaultOrAPause(boolean wider, boolean moves) {
+    Tuple quarantine = hole(moves ? "tor-2" : "tor-0", rack(2).host(200));
+    Tuple all = Tuple.of("hole", Map.of("name", "all"), Map.of("on", "tor-0", "dst", rack(2)));
+    RecordId used = app.put(0, quarantine);
+    if (wider) {
+      app.put(20, all);
+      app.remove(40, all);
+    }
+    if (moves) {
+      app.remove(40, quarantine);
+      used = app.put(40, hole("tor-0", rack(2).host(200)));
+    }
+    Map<String, Object> idle = Map.of("on", "tor-0", "dst", rack(2).host(5));
+    app.put(40, Tuple.of("hole", Map.of("name", "idle"), idle));
+    drop("tor-0", 0, 20, 0);
+    discardAll("tor-0", 20, wider ? 40 : 20);
+    for (int second = 40; second < 105; second++) {
+      fabric.traffic(second, 1_000, 700);
+      fabric.count("tor-0", second, Outcome.DISCARD, 300);
+    }
+
+    Answer answer = whySince(5);
+    RecordId guilty = used;
+    assertThat(answer)
+        .satisfiesAnyOf(
+            it -> assertThat(it.causes()).map(RootCause::vertex).contains(guilty),
+            it -> assertThat(it.missing()).contains(new Missing("tor-0", Reason.UNRECORDED)));
+  }
+
   /** W1503. */
   @ParameterizedTest
   @CsvSource({"tor-0, 5", "tor-2, 5", "tor-0, 50", "tor-2, 50"})

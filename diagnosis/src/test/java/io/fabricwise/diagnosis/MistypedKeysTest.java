@@ -17,7 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MistypedKeysTest {
   @Test
@@ -109,12 +109,47 @@ class MistypedKeysTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K10", withExceptions = AssertionError.class)
   void aMisspelledMemberBesideASoundOneIsNamed() {
     Tuple member = Tuple.of("member", Map.of("grp", "7", "next", "nowhere"), Map.of());
 
     assertThat(withGroupSevenAnd(member("7", "agg-0-0"), member).missing())
         .map(Missing::device)
         .contains("tor-0");
+  }
+
+  private static Answer withOnASpine(Tuple entry, boolean fault) {
+    TinyFabric fabric = new TinyFabric();
+    fabric.derive("spine-0-0", entry, fabric.at(10).addLine(12));
+    if (fault) {
+      fabric.derive("tor-2", TinyFabric.deny(TinyFabric.rack(2), 0), fabric.at(20).addLine(13));
+    }
+    return new Diagnoser()
+        .why(fabric.through(40), Question.of("0", "2").during(instant(0), instant(30)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEntryThatLacksAFieldIsNamedOnAnySwitchOfThePath(boolean fault) {
+    Map<String, Object> route = Map.of("table", "pinned", "dst", TinyFabric.rack(2), "name", "r");
+    Map.of(
+            Tuple.of("member", Map.of("grp", "to-2", "next", "nowhere"), Map.of()), "'group'",
+            Tuple.of("member", Map.of("group", "to-2", "hop", "nowhere"), Map.of()), "'next'",
+            Tuple.of("port_down", Map.of("port", "agg-1-0"), Map.of()), "'peer'",
+            Tuple.of("route", route, Map.of("via", "nowhere")), "'action'")
+        .forEach(
+            (entry, field) -> {
+              Answer answer = withOnASpine(entry, fault);
+              assertThat(answer.missing())
+                  .as("%s", entry)
+                  .contains(new Missing("spine-0-0", Reason.UNMODELLED));
+              assertThat(answer.context().unmodelled()).asString().contains("field " + field);
+            });
+  }
+
+  @Test
+  void anotherRelationThatIsCalledMemberChangesNothing() {
+    Tuple user = Tuple.of("member", Map.of("user", "ops"), Map.of());
+
+    assertThat(withOnASpine(user, false).missing()).isEmpty();
   }
 }

@@ -90,6 +90,21 @@ class ProbeCoverageTest {
     assertThat(answer.context().unseen().getFirst().devices()).containsExactly("tor-0", "tor-1");
   }
 
+  /** W9022. */
+  @ParameterizedTest
+  @CsvSource({"tor-0, false", "agg-0-0, true"})
+  void soAllOfThemMayBeLostToWhatOnlyOneOfThoseLoses(String place, boolean alsoLost) {
+    attachASecondSwitch();
+    fabric.derive(place, route("pinned", rack(2), "discard", ""), fabric.at(10).addLine(12));
+    probe(0, 10, 60, 60);
+    probe(10, 60, 60, 0);
+
+    Answer answer = ask(PAIR);
+
+    assertThat(answer.loss().at()).containsExactly(place);
+    assertThat(answer.context().unexplained() != null).isEqualTo(alsoLost);
+  }
+
   @ParameterizedTest
   @CsvSource({"50, true", "44, false"})
   void aStandingDiscardExcusesNoLastingExcess(int arriving, boolean complete) {
@@ -159,7 +174,7 @@ class ProbeCoverageTest {
 
   /** The same records are left if a path loses all, and no probe happens to be hashed to it. */
   @Test
-  @ExpectedToFail(value = "N70", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "No fix is possible: N70", withExceptions = AssertionError.class)
   void noPathIsLeftToChance() {
     assertThat(afterAllArriveAt(60).context().assumed())
         .noneMatch(each -> each.that().contains("1 time in"));

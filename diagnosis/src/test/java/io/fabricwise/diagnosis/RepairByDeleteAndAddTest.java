@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A line makes a route that discards. Someone deletes the route, and nothing records why. */
@@ -143,6 +144,70 @@ class RepairByDeleteAndAddTest extends CauseCase {
     fabric.underive("tor-2", deny, second);
 
     assertComplete(whySince(5), CauseRelation.SINGLE, lasting);
+  }
+
+  /** W9002. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "one-commit"})
+  void theDeletionDoesNotHideALaterFaultThatIsRepairedWithIt(String revision) {
+    spoil(AGG, "agg-0-1");
+    delete(20, AGG, BAD);
+    delete(20, "agg-0-1", BAD);
+    Tuple deny = TinyFabric.deny(rack(2), 0);
+    RecordId later = save(30, 8, "", "deny");
+    fabric.derive("tor-2", deny, later);
+    RecordId first = save(60, 7, revision, "forward");
+    RecordId second = save(60.1, 8, revision, "");
+    fabric.at(61).derive(AGG, GOOD, first);
+    fabric.derive("agg-0-1", GOOD, first);
+    fabric.at(62).underive("tor-2", deny, second);
+
+    Answer answer = whySince(5);
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(later);
+    assertThat(answer.loss().symptom()).isEqualTo(Outcome.ACL_DENY);
+  }
+
+  /** W9002. */
+  @ParameterizedTest
+  @CsvSource({"15, false, to-2", "30, false, to-2", "30, true, to-2", "30, false, other"})
+  void norASoundRouteFurtherOnThatIsDeletedTooAndWrittenAgain(
+      double deleted, boolean fromTheBadLine, String newGroup) {
+    Tuple local = route("main", rack(2), "local", "to-2");
+    RecordId line = spoil(AGG, "agg-0-1");
+    if (fromTheBadLine) {
+      fabric.derive("tor-2", route("main", rack(2), "discard", ""), line);
+      fabric.at(11).derive("tor-2", local, line);
+    }
+    if (deleted < 20) {
+      delete(deleted, "tor-2", local);
+    }
+    delete(20, AGG, BAD);
+    delete(20, "agg-0-1", BAD);
+    if (deleted > 20) {
+      delete(deleted, "tor-2", local);
+    }
+    RecordId repair = save(60, "forward");
+    fabric.at(61).derive(AGG, GOOD, repair);
+    fabric.derive("agg-0-1", GOOD, repair);
+    fabric.at(62).derive("tor-2", route("main", rack(2), "local", newGroup), repair);
+
+    assertThat(whySince(5).missing()).contains(new Missing("tor-2", Reason.UNRECORDED));
+  }
+
+  @Test
+  void aSecondDeletionThatTheFirstHidIsPartOfTheRepair() {
+    RecordId line = spoil(AGG, "agg-0-1");
+    Tuple local = route("main", rack(2), "local", "");
+    fabric.derive("tor-2", BAD, line);
+    RecordId repair = save(20, "forward");
+    delete(21, AGG, BAD);
+    delete(21, "agg-0-1", BAD);
+    delete(21.5, "tor-2", BAD);
+    fabric.at(22).derive(AGG, GOOD, repair);
+    fabric.derive("agg-0-1", GOOD, repair);
+    fabric.at(23).derive("tor-2", local, repair);
+
+    assertBlames(whySince(5), line, repair, 23);
   }
 
   @Test

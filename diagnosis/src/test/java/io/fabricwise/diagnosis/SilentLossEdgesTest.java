@@ -148,6 +148,21 @@ class SilentLossEdgesTest {
     assertThat(askUntil(5.3).window().until()).isEqualTo(instant(5.3));
   }
 
+  /** W9029. */
+  @Test
+  void packetsThatMeetALaterDenyMoveAnOldWindowsEndByUnderASecond() {
+    send(2, 5, 250, 0);
+    for (int second = 5; second < 9; second++) {
+      fabric.traffic(second, 1_000, 0);
+      fabric.count("tor-2", second, Outcome.ACL_DENY, 1_000);
+    }
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(7.5).addLine(12));
+
+    assertThat(askUntil(5.5))
+        .extracting(Answer::verdict, Answer::complete, it -> it.window().until())
+        .containsExactly(Verdict.NO_FAULT, true, instant(5));
+  }
+
   @ParameterizedTest
   @CsvSource({"250, UNEXPLAINED, true", "0, CAUSE, false"})
   void aLossThatAFaultHidIsNotTakenToHaveEndedWithIt(

@@ -260,6 +260,27 @@ class UnknownCountsTest extends FilterCase {
     assertThat(answer.loss().share()).isEqualTo(0.1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"agg-0-0, false", "agg-0-0, true", "tor-0, false", "tor-0, true"})
+  void oneSwitchsShedOrLateCountsDoNotMoveAShare(String device, boolean late) {
+    RecordId line = fabric.at(10).addLine(100);
+    List<String> droppers = List.of("agg-0-0", "agg-0-1");
+    droppers.forEach(agg -> fabric.derive(agg, TinyFabric.deny(TinyFabric.rack(2), 443), line));
+    for (int second = 10; second < 55; second++) {
+      fabric.traffic(second, 1_000, 700);
+      for (String agg : droppers) {
+        fabric.count(agg, second, Outcome.ACL_DENY, 150);
+      }
+    }
+
+    History history =
+        late
+            ? Withheld.late(fabric.through(60), device, COUNTS, 30)
+            : Withheld.gap(fabric.through(60), device, COUNTS, 20, 40);
+
+    assertThat(why(history, 2).loss().share()).isEqualTo(0.3);
+  }
+
   @Test
   void theImpactOfARecordThatMayStillComeIsIncomplete() {
     RecordId line = shut(10, "tor-2", 0);

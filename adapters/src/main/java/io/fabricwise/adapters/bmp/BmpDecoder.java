@@ -2,7 +2,6 @@ package io.fabricwise.adapters.bmp;
 
 import static io.fabricwise.model.Checks.require;
 import static io.fabricwise.model.codec.NetworkBytes.take;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;
@@ -15,8 +14,6 @@ final class BmpDecoder {
   private static final int ROUTE_MONITORING = 0;
   private static final int PEER_DOWN = 2;
   private static final int PEER_UP = 3;
-  private static final int INITIATION = 4;
-  private static final int DESCRIPTION = 1;
   private static final int GLOBAL_INSTANCE = 0;
   private static final int IPV6 = 0x80;
   private static final int POST_POLICY = 0x40;
@@ -32,9 +29,7 @@ final class BmpDecoder {
   /** From the message's type onward. */
   static BmpMessage decode(ByteBuffer message) {
     int type = message.get();
-    if (type == INITIATION) {
-      return initiation(message);
-    } else if ((type != ROUTE_MONITORING && type != PEER_DOWN && type != PEER_UP)
+    if ((type != ROUTE_MONITORING && type != PEER_DOWN && type != PEER_UP)
         || message.get() != GLOBAL_INSTANCE) {
       return new BmpMessage.Other();
     }
@@ -47,17 +42,6 @@ final class BmpDecoder {
       case PEER_DOWN -> new BmpMessage.PeerDown(peer, id);
       default -> (flags & ADJ_RIB_OUT) != 0 ? new BmpMessage.Other() : update(peer, flags, message);
     };
-  }
-
-  private static BmpMessage initiation(ByteBuffer fields) {
-    while (fields.hasRemaining()) {
-      int type = NetworkBytes.u16(fields);
-      ByteBuffer value = take(fields, NetworkBytes.u16(fields));
-      if (type == DESCRIPTION) {
-        return new BmpMessage.Initiation(US_ASCII.decode(value).toString());
-      }
-    }
-    return new BmpMessage.Initiation("");
   }
 
   private static Prefix address(ByteBuffer message, int flags) {

@@ -14,9 +14,6 @@ import java.util.List;
 public sealed interface BmpMessage {
   int MAX_BYTES = 1 << 20;
 
-  /** The first message. FRR describes itself as "FRRouting 10.3". */
-  record Initiation(String software) implements BmpMessage {}
-
   /**
    * @param id the peer's BGP identifier
    */

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a kernel's listings into the changes between them, as FPM would have sent those. */
+/** Turns a kernel's listings into the changes between them. */
 final class ListedRoutes {
   private static final Prefix LOCALHOST = Prefix.parse("127.0.0.0/8");
   private static final Prefix LOCALHOST_V6 = Prefix.parse("::1");

@@ -5,10 +5,6 @@ import static io.fabricwise.adapters.fpm.Netlink.attributes;
 import static io.fabricwise.adapters.fpm.Netlink.take;
 
 import io.fabricwise.adapters.fpm.FibRoute.Kind;
-import io.fabricwise.adapters.fpm.NextHops.Direct;
-import io.fabricwise.adapters.fpm.NextHops.Hop;
-import io.fabricwise.adapters.fpm.NextHops.Ids;
-import io.fabricwise.adapters.fpm.NextHops.Port;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.codec.NetworkBytes;
 import java.nio.ByteBuffer;
@@ -20,12 +16,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One route, as zebra and the kernel both write it. The numbers are Linux's rtnetlink's.
+ * One route, as the kernel writes it. The numbers are Linux's rtnetlink's.
  *
  * @param source null unless it is a route by source
- * @param id the numbered next hop that it cites, if any
- * @param inlineHops its next hops as the message itself gives them
- * @param uneven whether those have different weights
+ * @param uneven whether its next hops have different weights
  */
 record RouteMessage(
     Prefix prefix,
@@ -34,8 +28,7 @@ record RouteMessage(
     int protocol,
     int type,
     int flags,
-    @Nullable Integer id,
-    List<Hop> inlineHops,
+    List<NextHop> hops,
     boolean uneven) {
   static final int MAIN_TABLE = 254;
   static final int LOCAL_TABLE = 255;
@@ -70,10 +63,9 @@ record RouteMessage(
     ByteBuffer wideTable = attributes.get(RTA_TABLE);
     int type = header.get(7);
     boolean forwards = type == RTN_UNICAST || type == RTN_LOCAL;
-    ByteBuffer id = attributes.get(RTA_NH_ID);
     Set<Byte> weights = new HashSet<>();
     Kind otherwise = BLACKHOLE_UNREACHABLE_PROHIBIT.contains(type) ? Kind.DISCARD : Kind.UNKNOWN;
-    List<Hop> hops = forwards ? hops(attributes, weights) : List.of(Direct.of(otherwise));
+    List<NextHop> hops = forwards ? hops(attributes, weights) : List.of(NextHop.of(otherwise));
     return new RouteMessage(
         prefix(attributes.get(RTA_DST), any, header.get(1)),
         header.get(2) == 0 ? null : prefix(attributes.get(RTA_SRC), any, header.get(2)),
@@ -81,13 +73,8 @@ record RouteMessage(
         Byte.toUnsignedInt(header.get(5)),
         type,
         header.getInt(8),
-        id == null || !forwards ? null : id.getInt(),
         hops,
         weights.size() > 1);
-  }
-
-  List<Hop> hops() {
-    return id == null ? inlineHops : List.of(new Ids(List.of(id), false));
   }
 
   boolean isOwnAddress() {
@@ -105,41 +92,41 @@ record RouteMessage(
 
   /** A route without carrier is so only with {@code ignore_routes_with_linkdown}. */
   boolean isIgnored() {
-    return (flags & DEAD) != 0 || inlineHops.isEmpty();
+    return (flags & DEAD) != 0 || hops.isEmpty();
   }
 
   RouteMessage discarding() {
-    List<Hop> nowhere = List.of(Direct.of(Kind.DISCARD));
-    return new RouteMessage(prefix, source, table, protocol, type, flags, null, nowhere, false);
+    List<NextHop> nowhere = List.of(NextHop.of(Kind.DISCARD));
+    return new RouteMessage(prefix, source, table, protocol, type, flags, nowhere, false);
   }
 
   private static Prefix prefix(@Nullable ByteBuffer address, Prefix any, byte length) {
     return (address == null ? any : address(address)).withLength(Byte.toUnsignedInt(length));
   }
 
-  private static List<Hop> hops(Map<Integer, ByteBuffer> attributes, Set<Byte> weights) {
+  private static List<NextHop> hops(Map<Integer, ByteBuffer> attributes, Set<Byte> weights) {
     ByteBuffer paths = attributes.get(RTA_MULTIPATH);
     if (paths == null) {
       ByteBuffer index = attributes.get(RTA_OIF);
       // With nexthop_compat_mode off, a listing gives a next hop's number and nothing more.
       return List.of(
           index == null && attributes.containsKey(RTA_NH_ID)
-              ? Direct.of(Kind.UNKNOWN)
-              : inline(attributes, index == null ? null : new Port(index.getInt(), 0)));
+              ? NextHop.of(Kind.UNKNOWN)
+              : inline(attributes, index == null ? null : index.getInt()));
     }
-    List<Hop> hops = new ArrayList<>();
+    List<NextHop> hops = new ArrayList<>();
     while (paths.hasRemaining()) {
       ByteBuffer path = take(paths, NetworkBytes.u16(paths) - 2);
       ByteBuffer header = take(path, 6);
       if ((header.get(0) & DEAD) == 0) {
         weights.add(header.get(1));
-        hops.add(inline(attributes(path), new Port(header.getInt(2), 0)));
+        hops.add(inline(attributes(path), header.getInt(2)));
       }
     }
     return hops;
   }
 
-  private static Hop inline(Map<Integer, ByteBuffer> attributes, @Nullable Port port) {
+  private static NextHop inline(Map<Integer, ByteBuffer> attributes, @Nullable Integer port) {
     ByteBuffer via = attributes.get(RTA_VIA);
     if (via != null) {
       take(via, 2);
@@ -148,10 +135,11 @@ record RouteMessage(
         via != null ? via : attributes.get(RTA_GATEWAY), attributes.containsKey(RTA_ENCAP), port);
   }
 
-  static Hop direct(@Nullable ByteBuffer gateway, boolean wraps, @Nullable Port port) {
+  private static NextHop direct(
+      @Nullable ByteBuffer gateway, boolean wraps, @Nullable Integer port) {
     if (wraps || gateway == null) {
-      return new Direct(wraps ? Kind.UNKNOWN : Kind.CONNECTED, null, port);
+      return new NextHop(wraps ? Kind.UNKNOWN : Kind.CONNECTED, null, port);
     }
-    return new Direct(Kind.FORWARD, address(gateway), port);
+    return new NextHop(Kind.FORWARD, address(gateway), port);
   }
 }

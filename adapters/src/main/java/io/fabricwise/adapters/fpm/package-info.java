@@ -1,4 +1,4 @@
-/** Follows a routing table from FRR's Forwarding Plane Manager feed, in its netlink form. */
+/** Follows a routing table from its kernel's listings, in their netlink form. */
 @NullMarked
 package io.fabricwise.adapters.fpm;
 

@@ -34,10 +34,9 @@ final class Doorway implements Closeable {
 
   static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  /** Another feed that shares the port. */
-  interface OtherFeed {
-    /** Reads the connection to its end if it is one of its own, and otherwise nothing of it. */
-    boolean take(String router, Drain connection) throws IOException;
+  /** Reads a connection to its end. */
+  interface Reader {
+    void take(String router, Drain connection) throws IOException;
   }
 
   private final Semaphore room = new Semaphore(BACKLOG_BYTES);
@@ -45,20 +44,21 @@ final class Doorway implements Closeable {
   private final Map<Prefix, String> routers;
   private final Consumer<String> log;
   private final Map<String, Drain> latest = new HashMap<>();
-  private final OtherFeed other;
+  private final @Nullable Reader reader;
   private final Set<Drain> open = new HashSet<>();
   private @Nullable Prefix lastStranger;
 
   Doorway(ServerSocketChannel server, Map<Prefix, String> routers, Consumer<String> log) {
-    this(server, routers, (_, _) -> false, log);
+    this(server, routers, null, log);
   }
 
+  /** Without a reader, each connection is kept for {@link #await}. */
   Doorway(
       ServerSocketChannel server,
       Map<Prefix, String> routers,
-      OtherFeed other,
+      @Nullable Reader reader,
       Consumer<String> log) {
-    this.other = other;
+    this.reader = reader;
     this.server = server;
     this.routers = routers;
     this.log = log;
@@ -99,15 +99,16 @@ final class Doorway implements Closeable {
     Drain connection = Drain.start(channel, room);
     open.removeIf(each -> !each.isOpen());
     open.add(connection);
-    Thread.startVirtualThread(() -> sort(router, connection));
+    Thread.startVirtualThread(() -> serve(router, connection));
   }
 
-  private void sort(String router, Drain connection) {
+  private void serve(String router, Drain connection) {
+    if (reader == null) {
+      offer(router, connection);
+      return;
+    }
     try {
-      if (!other.take(router, connection)) {
-        offer(router, connection);
-        return;
-      }
+      reader.take(router, connection);
     } catch (IOException | BadInputException e) {
       if (server.isOpen()) {
         log.accept(
@@ -127,7 +128,7 @@ final class Doorway implements Closeable {
   }
 
   /** Null unless the router is connected. */
-  synchronized @Nullable Drain connectionOf(String router) {
+  private @Nullable Drain connectionOf(String router) {
     Drain connection = latest.get(router);
     return connection != null && connection.isOpen() ? connection : null;
   }

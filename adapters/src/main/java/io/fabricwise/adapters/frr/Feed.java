@@ -8,12 +8,12 @@ import java.time.Duration;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/** One router's FPM or BMP connection: its first table, and then its changes. */
+/** One router's BMP connection: its first table, and then its changes. */
 final class Feed {
-  /** Neither feed says where its first table ends, so it ends at the first pause. */
+  /** BMP does not say where its first table ends, so it ends at the first pause. */
   private static final Duration END_OF_TABLE = Duration.ofMillis(300);
 
-  /** Zebra stops for a second each time that its buffer of 1 MiB is full. */
+  /** A busy router may pause in the middle of a large one. */
   private static final Duration END_OF_LARGE_TABLE = Duration.ofMillis(1_500);
 
   private static final int LARGE_TABLE_MESSAGES = 2_000;

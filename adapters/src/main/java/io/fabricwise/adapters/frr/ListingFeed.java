@@ -9,6 +9,9 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * One connection of a router's script. A listing may wait in the network or for the adapter, so the
  * script puts the router's uptime before and after it. Its age is by how much longer those took to
  * come than the quickest.
+ *
+ * <p>If the IPv6 table changes while it is listed, Linux starts over and skips as many routes as it
+ * has sent, which may leave out untouched ones ({@code fib6_dump_table}). Nothing flags that. But
+ * the same change makes the script list again at once, so a route that is back in a listing which
+ * follows that soon never went.
  */
 final class ListingFeed {
   private static final Duration IDLE = Duration.ofMillis(50);
@@ -26,6 +34,12 @@ final class ListingFeed {
   /** Two clocks drift apart by less than one part in this many. */
   private static final int DRIFT = 100;
 
+  /** A listing that begins later than this after another was not set off during that one. */
+  private static final long AT_ONCE_MICROS = 250 * Times.MILLISECOND;
+
+  /** The script pauses for 20 ms between listings, so no more come at once. */
+  private static final int MAX_AHEAD = 16;
+
   /** Earlier scripts send no uptimes, and their listings are dated by their arrival. */
   private static final long LONGEST_UNTIMED_WAIT_MICROS = Times.SECOND;
 
@@ -34,6 +48,9 @@ final class ListingFeed {
    * @param tookMicros how long before that it was begun
    */
   record Listing(KernelTable table, long ageMicros, long tookMicros) {}
+
+  /** With the router's uptimes. */
+  private record Timed(KernelTable table, long began, long ended) {}
 
   private final Drain socket;
   private final DataInputStream in;
@@ -46,6 +63,11 @@ final class ListingFeed {
   private long offset = Long.MAX_VALUE / 2;
 
   private boolean live;
+
+  /** Those that were read to check an earlier one. */
+  private final List<Timed> ahead = new ArrayList<>();
+
+  private @Nullable KernelTable previous;
 
   ListingFeed(Drain socket, LongSupplier steadyMicros) {
     this.socket = socket;
@@ -60,15 +82,21 @@ final class ListingFeed {
 
   /** Waits for the next. Null at the end of the connection. */
   @Nullable Listing next() throws IOException {
-    while (awaitFirstByte() >= 0) {
-      Listing listing = Character.isDigit(socket.peek()) ? readTimed() : readUntimed();
-      // Of a backlog at the start none came quickly, so nothing tells how old they are.
-      live = live || socket.isCaughtUp();
-      if (live) {
+    while (!ahead.isEmpty() || awaitFirstByte() >= 0) {
+      Listing listing =
+          !ahead.isEmpty() || Character.isDigit(socket.peek()) ? nextTimed() : readUntimed();
+      if (isLive()) {
+        previous = listing.table();
         return listing;
       }
     }
     return null;
+  }
+
+  /** Of a backlog at the start none came quickly, so nothing tells how old they are. */
+  private boolean isLive() {
+    live = live || socket.isCaughtUp();
+    return live;
   }
 
   private int awaitFirstByte() throws IOException {
@@ -80,14 +108,47 @@ final class ListingFeed {
     return socket.peek();
   }
 
-  private Listing readTimed() throws IOException {
+  private Listing nextTimed() throws IOException {
+    Timed listed = ahead.isEmpty() ? readTimed() : ahead.removeFirst();
+    KernelTable table = isLive() ? withSkipped(listed) : listed.table();
+    long age = ageOf(listed);
+    checkWait(age, KernelTables.LONGEST_WAIT_MICROS);
+    return new Listing(table, age, listed.ended() - listed.began());
+  }
+
+  /** Nothing says what a connection's first listing should have, so it is always checked. */
+  private KernelTable withSkipped(Timed listed) throws IOException {
+    KernelTable table = listed.table();
+    for (int i = 0; previous == null ? table.hasIpv6() : table.lacksIpv6Of(previous); i++) {
+      if (i == ahead.size() && !readAhead(AT_ONCE_MICROS - ageOf(listed))) {
+        break;
+      }
+      Timed later = ahead.get(i);
+      if (later.began() - listed.ended() > AT_ONCE_MICROS) {
+        break;
+      }
+      table = table.withSkipped(previous == null ? later.table() : previous, later.table());
+    }
+    return table;
+  }
+
+  private boolean readAhead(long patienceMicros) throws IOException {
+    return ahead.size() < MAX_AHEAD
+        && socket.await(Duration.of(patienceMicros, ChronoUnit.MICROS))
+        && Character.isDigit(socket.peek())
+        && ahead.add(readTimed());
+  }
+
+  private long ageOf(Timed listed) {
+    return steadyMicros.getAsLong() - listed.ended() - offset;
+  }
+
+  private Timed readTimed() throws IOException {
     long began = readUptime();
     KernelTable table = KernelTable.read(in);
     long ended = readUptime();
     require(ended >= began, "its uptime went backwards");
-    long age = steadyMicros.getAsLong() - ended - offset;
-    checkWait(age, KernelTables.LONGEST_WAIT_MICROS);
-    return new Listing(table, age, ended - began);
+    return new Timed(table, began, ended);
   }
 
   private Listing readUntimed() throws IOException {

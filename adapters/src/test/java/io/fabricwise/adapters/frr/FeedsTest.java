@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Resources;
 import io.fabricwise.adapters.bmp.AdjRibIn;
 import io.fabricwise.adapters.bmp.BmpMessage;
-import io.fabricwise.adapters.fpm.Fib;
-import io.fabricwise.adapters.fpm.FibRoute;
-import io.fabricwise.adapters.fpm.FibRoute.Kind;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Times;
@@ -21,8 +18,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * Both feeds as FRR 8.4.4 sent them. The router learns 10.0.3.0/24 over two links. The second
- * flaps, and then a static blackhole is added and the first is filtered.
+ * BMP as FRR 8.4.4 sent it. The router learns 10.0.3.0/24 over two links. The second flaps, and
+ * then a static blackhole is added and the first is filtered.
  */
 class FeedsTest {
   private static final Prefix RACK = Prefix.parse("10.0.3.0/24");
@@ -35,28 +32,6 @@ class FeedsTest {
 
   static DataInputStream stream(byte[] bytes) {
     return new DataInputStream(new ByteArrayInputStream(bytes));
-  }
-
-  @Test
-  void aRouteWhoseNextHopsChangeIsNeverAbsent() throws IOException {
-    Fib fib = new Fib();
-    List<List<Prefix>> seen = new ArrayList<>();
-    for (DataInputStream in = stream(capture("fpm")); in.available() > 0; ) {
-      if (fib.apply(Fib.readFrame(in)).contains(RACK)) {
-        FibRoute route = fib.route(RACK);
-        seen.add(route == null ? List.of() : route.gateways());
-      }
-    }
-
-    assertThat(seen)
-        .startsWith(List.of(FIRST, SECOND))
-        .containsSubsequence(List.of(FIRST), List.of(FIRST, SECOND))
-        .endsWith(List.of(SECOND))
-        .doesNotContain(List.of());
-    assertThat(fib.route(Prefix.parse("10.0.4.0/24")))
-        .isEqualTo(new FibRoute("static", Kind.DISCARD, List.of()));
-    assertThat(fib.route(Prefix.parse("fd00::/127")))
-        .isEqualTo(new FibRoute("connected", Kind.CONNECTED, List.of()));
   }
 
   @Test

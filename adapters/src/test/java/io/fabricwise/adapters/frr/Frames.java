@@ -5,9 +5,8 @@ import io.fabricwise.model.Prefix;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** FPM frames for IPv4. */
+/** Routes as a kernel lists them. */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer is allocated here, to its exact size.
 final class Frames {
   static final int KERNEL = 2;
@@ -18,23 +17,13 @@ final class Frames {
 
   /** With no gateway it is a connected route. */
   static byte[] route(Prefix prefix, int protocol, List<Prefix> gateways) {
-    return message(24, prefix, protocol, 1, gateways);
-  }
-
-  static byte[] route(Prefix prefix, int nextHopId) {
-    return citing(nextHopId, route(prefix, BGP, List.of()));
+    return message(prefix, protocol, 1, gateways);
   }
 
   /** As the router's script sends them. */
-  static byte[] listing(byte[]... routes) {
-    return Bytes.concat(new byte[] {0x24, 0x12, 0x31, 0x45}, Bytes.concat(routes), new byte[4]);
-  }
-
-  /** The same, of a router that sends no FPM. */
   static byte[] wholeListing(byte[]... routes) {
-    byte[] listing = listing(routes);
-    listing[listing.length - 4] = 1;
-    return listing;
+    return Bytes.concat(
+        new byte[] {0x24, 0x12, 0x31, 0x45}, Bytes.concat(routes), new byte[] {1, 0, 0, 0});
   }
 
   static byte[] flagged(int flags, byte[] route) {
@@ -64,50 +53,24 @@ final class Frames {
     return number(out.put(route).putInt(0, out.capacity()), 15, table).array();
   }
 
-  /** With no gateway it is that of the interface's own subnets. */
-  static byte[] nextHop(int id, int port, @Nullable Prefix gateway) {
-    ByteBuffer out =
-        number(nextHopHeader(id, gateway == null ? 8 : gateway.v6() ? 28 : 16), 5, port);
-    if (gateway != null) {
-      address(out, 6, gateway);
-    }
-    return out.array();
-  }
-
-  static byte[] group(int id, int... members) {
-    ByteBuffer out = nextHopHeader(id, 4 + 8 * members.length);
-    out.putShort((short) (4 + 8 * members.length)).putShort((short) 2);
-    for (int member : members) {
-      out.putLong(member);
-    }
-    return out.array();
-  }
-
-  private static ByteBuffer nextHopHeader(int id, int moreBytes) {
-    ByteBuffer out = ByteBuffer.allocate(32 + moreBytes).order(ByteOrder.LITTLE_ENDIAN);
-    out.putInt(out.capacity()).putShort((short) 104).put(new byte[10]).putLong(2);
-    return number(out, 1, id);
-  }
-
   private static ByteBuffer number(ByteBuffer out, int type, int value) {
     return out.putShort((short) 8).putShort((short) type).putInt(value);
   }
 
   static byte[] blackhole(Prefix prefix, int protocol) {
-    return message(24, prefix, protocol, 6, List.of());
+    return message(prefix, protocol, 6, List.of());
   }
 
-  static byte[] delete(Prefix prefix) {
-    return message(25, prefix, BGP, 0, List.of());
-  }
-
-  private static byte[] message(
-      int type, Prefix prefix, int protocol, int kind, List<Prefix> gateways) {
+  private static byte[] message(Prefix prefix, int protocol, int kind, List<Prefix> gateways) {
+    byte family = (byte) (prefix.v6() ? 10 : 2);
     int paths = gateways.isEmpty() ? 0 : 4 + 16 * gateways.size();
-    ByteBuffer out = ByteBuffer.allocate(36 + paths).order(ByteOrder.LITTLE_ENDIAN);
-    out.putInt(out.capacity()).putShort((short) type).put(new byte[10]);
+    ByteBuffer out =
+        ByteBuffer.allocate((prefix.v6() ? 48 : 36) + paths).order(ByteOrder.LITTLE_ENDIAN);
+    out.putInt(out.capacity()).putShort((short) 24).put(new byte[10]);
     out.put(
-        new byte[] {2, (byte) prefix.length(), 0, 0, (byte) 254, (byte) protocol, 0, (byte) kind});
+        new byte[] {
+          family, (byte) prefix.length(), 0, 0, (byte) 254, (byte) protocol, 0, (byte) kind
+        });
     address(out.putInt(0), 1, prefix);
     if (paths > 0) {
       out.putShort((short) paths).putShort((short) 9);

@@ -11,10 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** FRR 10.3 leaves removals out of FPM. Its routers may or may not send their kernels' routes. */
+/** Faults and their repairs, as routers of FRR 10.3 reported them. */
 class Frr10Test {
-  private static Answer after(String step, boolean listed) throws IOException {
-    return new RecordedFabric("frr/frr-10.3.txt.gz", listed).through(step).why();
+  private static Answer after(String step) throws IOException {
+    return new RecordedFabric("frr/frr-10.3.txt.gz").through(step).why();
   }
 
   private static List<String> causes(Answer answer) {
@@ -41,7 +41,7 @@ class Frr10Test {
     "rack-unplugged, route_missing on bgp"
   })
   void aFaultIsNamedWhileItLasts(String step, String cause) throws IOException {
-    Answer answer = after(step, true);
+    Answer answer = after(step);
 
     assertThat(causes(answer)).containsExactly(cause);
     assertThat(losesNow(answer)).isTrue();
@@ -51,27 +51,16 @@ class Frr10Test {
   @ValueSource(
       strings = {"discard-removed", "address-removed", "rack-plugged-in", "links-repaired"})
   void andEndsWhenTheKernelSaysSo(String step) throws IOException {
-    Answer answer = after(step, true);
+    Answer answer = after(step);
 
     assertThat(answer.loss().ended()).isNotNull();
     assertThat(answer.context().unmodelled()).noneMatch(each -> each.text().contains("route("));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"discard-removed", "address-removed"})
-  void withoutItsListingARouteThatMayHaveGoneIsNotBlamed(String step) throws IOException {
-    Answer answer = after(step, false);
-
-    assertThat(losesNow(answer)).as("%s", answer.loss()).isFalse();
-    assertThat(answer.complete()).isFalse();
-    assertThat(answer.context().unmodelled())
-        .anyMatch(each -> each.text().contains("send its kernel's routes"));
-  }
-
   @Test
-  void aSubnetThatComesBackIsKnownByItsLineThoughItsNextHopIsNeverSent() throws IOException {
+  void aSubnetThatComesBackIsLocal() throws IOException {
     assertThat(
-            new RecordedFabric("frr/frr-10.3.txt.gz", false)
+            new RecordedFabric("frr/frr-10.3.txt.gz")
                 .through("rack-plugged-in")
                 .history
                 .export("b"))
@@ -81,10 +70,9 @@ class Frr10Test {
         .allMatch(record -> record.tuple().text("action").equals("local"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aFailedLinkLeavesItsGroupThoughFpmCallsThatWhole(boolean listed) throws IOException {
-    RecordedFabric fabric = new RecordedFabric("frr/frr-10.3.txt.gz", listed);
+  @Test
+  void aFailedLinkLeavesItsGroup() throws IOException {
+    RecordedFabric fabric = new RecordedFabric("frr/frr-10.3.txt.gz");
 
     assertThat(fabric.through("unnumbered-link-fails").history.export("a"))
         .filteredOn(record -> record.op().removes() && record.tuple().relation().equals("member"))
@@ -94,53 +82,9 @@ class Frr10Test {
 
   @Test
   void failedLinksAreNamedWhetherNumberedOrNot() throws IOException {
-    Answer answer = after("numbered-link-fails", true);
+    Answer answer = after("numbered-link-fails");
 
     assertThat(causes(answer)).containsExactlyInAnyOrder("link_down [a, x]", "link_down [a, y]");
     assertThat(answer.complete()).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "discard-added",
-        "discard-removed",
-        "address-added",
-        "address-removed",
-        "rack-unplugged",
-        "rack-plugged-in",
-        "numbered-link-fails",
-        "links-repaired"
-      })
-  void listingsAloneGiveTheSameAnswer(String step) throws IOException {
-    Answer alone = RecordedFabric.withoutFpm("frr/frr-10.3.txt.gz").through(step).why();
-    Answer both = after(step, true);
-
-    assertThat(causes(alone)).isNotEmpty().containsExactlyInAnyOrderElementsOf(causes(both));
-    assertThat(losesNow(alone)).isEqualTo(losesNow(both));
-    assertThat(alone.complete()).isEqualTo(both.complete());
-  }
-
-  @Test
-  void withoutAListingOnlyTheUnnumberedOneIs() throws IOException {
-    Answer answer = after("numbered-link-fails", false);
-
-    assertThat(causes(answer)).doesNotContain("link_down [a, x]");
-    assertThat(answer.complete()).isFalse();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "FRRouting 8.4.4, NONE",
-    "FRRouting 10.1.3, NONE",
-    "FRRouting 10.2.1, DEAD_NEXT_HOPS",
-    "FRRouting 10.3, SUBNETS_TOO",
-    "FRRouting 10.4.1, SUBNETS_TOO",
-    "FRRouting 10.4.2, KERNEL_ROUTES_TOO",
-    "FRRouting 10.10, KERNEL_ROUTES_TOO",
-    "something else, KERNEL_ROUTES_TOO"
-  })
-  void onlyReleasesThatAreKnownToReportEveryRemovalAreTrusted(String release, Omissions omissions) {
-    assertThat(Omissions.of(release)).isEqualTo(omissions);
   }
 }

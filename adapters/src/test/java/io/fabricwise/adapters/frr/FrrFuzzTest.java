@@ -22,7 +22,6 @@ import io.fabricwise.rules.lang.Program;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 
@@ -54,33 +53,18 @@ class FrrFuzzTest extends FuzzSuite {
   @Override
   protected List<Target> targets() {
     byte[] inline = Frames.route(Prefix.ANY_V4, Frames.BGP, List.of(Prefix.parse("10.0.0.1")));
-    byte[] framed =
-        ByteBuffer.allocate(4 + inline.length)
-            .putInt(0x01010004 + inline.length)
-            .put(inline)
-            .array();
     Program program = BgpProgram.load();
     return List.of(
-        Target.of("fpm", FrrFuzzTest::readFpm, () -> List.of(capture("fpm"), framed)),
         Target.of(
             "kernel-routes",
-            input -> readAll(input, KernelTable::read),
-            () -> List.of(Frames.listing(inline, Frames.citing(7, inline)))),
+            input -> readAll(input, in -> Fib.of(KernelTable.read(in))),
+            () -> List.of(Frames.wholeListing(inline, Frames.citing(7, inline)))),
         Target.of("bmp", FrrFuzzTest::readBmp, () -> List.of(capture("bmp"))),
         Target.of(
                 "frr-config",
                 file -> readConfig(file, program),
                 () -> List.of(CONFIG.getBytes(UTF_8)))
             .slow());
-  }
-
-  private static void readFpm(byte[] input) throws IOException {
-    Fib fib = new Fib();
-    readAll(input, in -> fib.apply(Fib.readFrame(in)));
-    // The second time, the same frames are changes to the table.
-    fib.follow(new Fib());
-    readAll(input, in -> fib.apply(Fib.readFrame(in)));
-    fib.follow(fib);
   }
 
   private static void readBmp(byte[] input) throws IOException {

@@ -65,7 +65,7 @@ class JointRepairsTest {
     bgp.cut("leaf-0", "spine-0");
     bgp.cut("leaf-1", "spine-1");
     bgp.run(650);
-    bgp.stall("spine-1 fpm", 30);
+    bgp.stall("spine-1 routes", 30);
     bgp.mend("leaf-1", "spine-1", 0);
     bgp.run(900);
 

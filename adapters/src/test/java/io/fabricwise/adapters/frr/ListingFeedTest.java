@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -103,6 +104,41 @@ class ListingFeedTest {
     arrive(2, madeAt("702.00"));
 
     assertThat(tables.after("leaf", first, now)).extracting(Listed::time).isEqualTo(SECOND / 2);
+  }
+
+  private static byte[] discard(String prefix) {
+    return Frames.blackhole(Prefix.parse(prefix), Frames.KERNEL);
+  }
+
+  /** N9023. */
+  @ParameterizedTest
+  @CsvSource({
+    "2001:db8:1::/64, 701.05, 2",
+    "2001:db8:1::/64, 701.80, 1",
+    "10.0.1.0/24, 701.05, 1",
+  })
+  void anIpv6RouteThatIsBackAtOnceWasOnlySkipped(String prefix, String back, int routes)
+      throws IOException {
+    byte[] other = discard("2001:db8:2::/64");
+    arrive(0, madeAt("700.00", other, discard(prefix)));
+
+    Listing lacking =
+        arrive(
+            2,
+            madeAt("701.00", other),
+            madeAt("701.02", other),
+            madeAt(back, other, discard(prefix)));
+
+    assertThat(lacking.table().size()).isEqualTo(routes);
+  }
+
+  @Test
+  void oneThatStaysAwayIsDatedByTheFirstListingWithoutIt() throws IOException {
+    arrive(0, madeAt("700.00", discard("2001:db8:1::/64")));
+
+    assertThat(arrive(2, madeAt("701.00"), madeAt("701.10")).table().size()).isZero();
+    assertThat(latest().time()).isEqualTo(SECOND);
+    assertThat(requireNonNull(feed.next()).ageMicros()).isEqualTo(9 * SECOND / 10);
   }
 
   @Test

@@ -56,7 +56,7 @@ final class PaperBgp {
     for (List<String> ends : List.of(List.of(leaf, spine), List.of(spine, leaf))) {
       String router = ends.getFirst();
       String peer = ends.getLast();
-      soon(router + " fpm", () -> fabric.drop(router, subnet));
+      soon(router + " routes", () -> fabric.drop(router, subnet));
       soon(
           router + " bmp",
           () -> fabric.bmp(router, new BmpMessage.PeerDown(fabric.address(peer, router), 0)));
@@ -71,7 +71,7 @@ final class PaperBgp {
       String router = ends.getFirst();
       String peer = ends.getLast();
       soon(
-          router + " fpm",
+          router + " routes",
           () -> fabric.set(router, subnet, Frames.route(subnet, Frames.KERNEL, List.of())));
       at(
           tick + 1 + handshake,
@@ -87,7 +87,7 @@ final class PaperBgp {
     }
   }
 
-  /** Holds a router up for that many ticks, or its feed, as in "spine-1 fpm". */
+  /** Holds a router up for that many ticks, or its feed, as in "spine-1 routes". */
   void stall(String queue, int ticks) {
     lastInQueue.merge(queue, tick + ticks, Math::max);
   }
@@ -116,7 +116,7 @@ final class PaperBgp {
       soon(router + " bmp", () -> fabric.bmp(router, update(path, offered)));
     }
     soon(
-        router + " fpm",
+        router + " routes",
         peers.isEmpty()
             ? () -> fabric.drop(router, rack)
             : () -> fabric.learn(router, rack, peers));

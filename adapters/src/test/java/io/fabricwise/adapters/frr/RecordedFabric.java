@@ -52,8 +52,6 @@ final class RecordedFabric {
 
   final MemoryHistory history = new MemoryHistory();
   private final Iterator<Map.Entry<String, List<Sent>>> steps;
-  private final boolean listed;
-  private final boolean fpm;
   private final Agent agent;
   private final Fabric fabric;
   private final ConfigWatcher watcher;
@@ -63,20 +61,7 @@ final class RecordedFabric {
   private long now = Times.parse("2027-01-04T10:00:00Z");
   private Instant lastStep = Times.instant(now);
 
-  /**
-   * @param listed whether the routers send their kernels' routes
-   */
-  RecordedFabric(String recording, boolean listed) throws IOException {
-    this(recording, listed, true);
-  }
-
-  static RecordedFabric withoutFpm(String recording) throws IOException {
-    return new RecordedFabric(recording, true, false);
-  }
-
-  private RecordedFabric(String recording, boolean listed, boolean fpm) throws IOException {
-    this.listed = listed;
-    this.fpm = fpm;
+  RecordedFabric(String recording) throws IOException {
     steps = read(recording).entrySet().iterator();
     agent = Agent.into(history, now);
     Fabric.describe(agent.device("inventory"), INVENTORY);
@@ -107,22 +92,14 @@ final class RecordedFabric {
   private void connect(List<Sent> first) throws IOException {
     Map<String, Fib> tables = new LinkedHashMap<>();
     for (Sent sent : first) {
-      Fib fib = tables.computeIfAbsent(sent.router(), _ -> new Fib());
       DataInputStream in = FeedsTest.stream(sent.bytes());
       if (sent.feed().equals("bmp")) {
         AdjRibIn rib = new AdjRibIn(agent.device(sent.router() + ".bmp"));
         ribs.put(sent.router(), rib);
         play(sent);
         fabric.attach(sent.router(), rib);
-      } else if (sent.feed().equals("routes") && !fpm) {
+      } else if (sent.feed().equals("routes")) {
         tables.put(sent.router(), Fib.of(KernelTable.read(in)));
-      } else if (sent.feed().equals("routes") && listed) {
-        fib.apply(KernelTable.read(in));
-      } else if (sent.feed().equals("fpm") && fpm) {
-        fib.follow(new Fib());
-        while (in.available() > 0) {
-          fib.apply(Fib.readFrame(in));
-        }
       }
     }
     tables.forEach((router, fib) -> fabric.attach(router, fib, agent.device(router)));
@@ -139,15 +116,11 @@ final class RecordedFabric {
     if (sent.feed().equals("conf")) {
       save(sent);
       fabric.configure(watcher.poll(), watcher.lookedAt());
-    } else if (sent.feed().equals("routes") && !fpm) {
+    } else if (sent.feed().equals("routes")) {
       list(router, KernelTable.read(FeedsTest.stream(sent.bytes())));
-    } else if (sent.feed().equals("fpm") ? fpm : listed || !sent.feed().equals("routes")) {
+    } else {
       for (DataInputStream in = FeedsTest.stream(sent.bytes()); in.available() > 0; ) {
-        switch (sent.feed()) {
-          case "fpm" -> fabric.apply(router, Fib.readFrame(in));
-          case "bmp" -> fabric.apply(router, requireNonNull(ribs.get(router)), BmpMessage.read(in));
-          default -> fabric.apply(router, KernelTable.read(in));
-        }
+        fabric.apply(router, requireNonNull(ribs.get(router)), BmpMessage.read(in));
       }
     }
   }

@@ -726,13 +726,13 @@ class KernelListingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "N69", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "No fix is possible: N69", withExceptions = AssertionError.class)
   void aServersPortThatWentBeforeTheFirstListingIsSelective() {
     assertThat(selective(TWO_PORTS.replaceAll("5: swp2.*\n", ""))).isNotEmpty();
   }
 
   @Test
-  @ExpectedToFail(value = "N71", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "No fix is possible: N71", withExceptions = AssertionError.class)
   void aNeighbourThatWasWronglyLearnedBeforeTheFirstListingIsSelective() {
     assertThat(selective(USUAL.replace(":08 REACHABLE", ":99 REACHABLE"))).isNotEmpty();
   }

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.openflow;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,11 +11,13 @@ import io.fabricwise.adapters.inventory.Inventory;
 import io.fabricwise.adapters.inventory.LinkMonitor;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
+import io.fabricwise.model.StateRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A switch's news, round by round. No wait for a removal's origin runs out in between. */
+/** A switch's news, round by round. */
 class BridgeTest {
   private static final Inventory INVENTORY =
       Inventory.parse("inventory", "rack 1 10.0.1.0/24 a:1".getBytes(UTF_8));
@@ -60,15 +63,29 @@ class BridgeTest {
 
       file.text = MISTYPED;
       files.refresh();
-      for (News news : List.of(flow(RIGHT, true), unusedPortDown, flow(MISTYPED, false))) {
-        bridge.apply(device, news, agent::now);
-      }
-      live.awaitKnownAfter(LiveHistory.now(), List.of("a"));
-    }
+      bridge.apply(device, flow(RIGHT, true), agent::now);
+      List<StateRecord> atOnce = removals(live);
+      bridge.apply(device, unusedPortDown, agent::now);
+      bridge.apply(device, flow(MISTYPED, false), agent::now);
+      List<StateRecord> all = removals(live);
+      assertThat(agent.flush(Duration.ofMinutes(1))).isTrue();
 
-    assertThat(live.history.export("a"))
-        .filteredOn(record -> record.op().removes())
-        .isNotEmpty()
-        .allMatch(record -> !record.causes().isEmpty());
+      assertThat(atOnce).isNotEmpty().allMatch(record -> record.causes().isEmpty());
+      assertThat(all.subList(atOnce.size(), all.size()))
+          .allMatch(record -> record.causes().equals(List.of(withdrawal(live).id())))
+          .extracting(record -> record.tuple().key())
+          .isEqualTo(atOnce.stream().map(record -> record.tuple().key()).toList());
+    }
+  }
+
+  private static List<StateRecord> removals(LiveHistory live) {
+    live.awaitKnownAfter(LiveHistory.now(), List.of("a"));
+    return live.history.export("a").stream().filter(record -> record.op().removes()).toList();
+  }
+
+  private static StateRecord withdrawal(LiveHistory live) {
+    return live.history.export("files").stream()
+        .filter(record -> record.op().removes())
+        .collect(onlyElement());
   }
 }

@@ -67,7 +67,8 @@ public final class ExplainCommand implements Callable<Integer> {
       require(
           tried < MAX_READINGS,
           "many of these fields could be a number or text: give the key as one JSON object");
-      found = ask(readings.next());
+      Explanation next = ask(readings.next());
+      found = next.roots().isEmpty() && found.longerKeys() != null ? found : next;
     }
     Explanation explanation = found;
     output.print(explanation, () -> Listings.of(explanation));

@@ -5,10 +5,12 @@ import static io.fabricwise.model.Checks.require;
 import io.fabricwise.cli.common.FolderOption;
 import io.fabricwise.cli.common.Output;
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.InitFolder;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.model.Placement;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,9 +19,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "cluster", description = "Starts and stops a cluster on this machine.")
+@Command(
+    name = "cluster",
+    description = "Starts and stops a cluster on this machine, or founds one on others.")
 public final class ClusterCommand {
   private static final int MAX_NODES = 256;
+  private static final Duration FOUNDING_PATIENCE = Duration.ofMinutes(2);
 
   @Command(
       name = "up",
@@ -68,6 +73,20 @@ public final class ClusterCommand {
         cluster.nodes().size(),
         count);
     return cluster;
+  }
+
+  @Command(
+      name = "found",
+      description =
+          "Lets the empty nodes of a new cluster begin, and returns when they serve. Run it with the folder of `init`.")
+  int found(@Mixin FolderOption folder, @Mixin Output output)
+      throws IOException, InterruptedException {
+    ClusterFolder cluster = ClusterFolder.read(folder.path());
+    InitFolder.found(cluster, FOUNDING_PATIENCE);
+    output.print(
+        Map.of("serving", cluster.names()),
+        () -> List.of("Serving: " + String.join(", ", cluster.names())));
+    return Output.DONE;
   }
 
   @Command(name = "down", description = "Stops the nodes and keeps their data.")

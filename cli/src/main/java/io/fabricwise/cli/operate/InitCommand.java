@@ -84,6 +84,9 @@ public final class InitCommand implements Callable<Integer> {
     }
     output.print(Map.of("nodes", handouts), () -> handouts.stream().map(Handout::line).toList());
     Output.note(NEXT_STEP);
+    if (handouts.size() >= Placement.COPIES) {
+      Output.note("Then run here: fabricwise cluster found --cluster " + cluster.path());
+    }
     return Output.DONE;
   }
 

@@ -75,7 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
         // A host's folder has no admin's credential.
         Files.exists(cluster.credential())
             ? "Start it with: fabricwise cluster up --cluster " + folder.path()
-            : "Restore on every host, and then start the nodes.");
+            : "Restore on every host, start the nodes, and then run `fabricwise cluster found` with the folder of `init`.");
     Output.note("Ask about its history with --until " + restore.summary().completeThrough());
     return Output.exitCode(cut.isEmpty());
   }

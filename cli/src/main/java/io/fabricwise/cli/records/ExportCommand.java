@@ -4,7 +4,6 @@ import io.fabricwise.cli.common.Output;
 import io.fabricwise.cli.common.ProgressNotes;
 import io.fabricwise.cli.common.Target;
 import io.fabricwise.client.ClusterApi;
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.codec.Json;
@@ -12,8 +11,6 @@ import io.fabricwise.model.codec.RecordJson;
 import io.fabricwise.model.history.Reason;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -73,19 +70,8 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private CompletableFuture<byte[]> page(ClusterApi api, RecordId from, String began) {
-    return page(api, from, List.of(Map.entry("expired", "name"), Map.entry("began", began)));
-  }
-
-  /** During an upgrade a node may not know the newer parameters yet, which come last. */
-  private CompletableFuture<byte[]> page(
-      ClusterApi api, RecordId from, List<Map.Entry<String, String>> newer) {
-    Map<String, String> given = new HashMap<>(Map.of("device", device, "from", from.toString()));
-    newer.forEach(each -> given.put(each.getKey(), each.getValue()));
-    return api.get("export", given)
-        .exceptionallyCompose(
-            failure ->
-                failure instanceof BadInputException && !newer.isEmpty()
-                    ? page(api, from, newer.subList(0, newer.size() - 1))
-                    : CompletableFuture.failedFuture(failure));
+    return api.get(
+        "export",
+        Map.of("device", device, "from", from.toString(), "expired", "name", "began", began));
   }
 }

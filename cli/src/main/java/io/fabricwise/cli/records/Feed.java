@@ -2,18 +2,14 @@ package io.fabricwise.cli.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Bytes;
+import io.fabricwise.cli.records.Line.Incarnation;
 import io.fabricwise.client.ClusterApi;
-import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.api.Recorded;
-import io.fabricwise.model.codec.Json;
-import io.fabricwise.model.codec.RecordJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -24,13 +20,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one input in many requests. A cluster that may have lost records refuses or puts off a
- * progress line that follows no record of its request, so that line is sent again behind the
- * input's last record, or its first line if it has none. A device with no record also goes behind
- * the input's first line, since a restored cluster refuses it only at the head of a request.
- *
- * <p>A cluster whose machines have all been rolled back knows of no loss. So such a line also names
- * the last seq that was acknowledged, which then shows as a hole.
+ * Sends one input in many requests, with each progress line naming its seq. A restored cluster may
+ * refuse a progress line that follows no record of its request, so that line is sent again behind
+ * the input's last record, or its first line if it has none. A device with no record also goes
+ * behind the input's first line, since it is refused only at the head of a request.
  */
 final class Feed {
   /** Beyond this, the quietest devices are forgotten, and their refusals stand. */
@@ -40,44 +33,11 @@ final class Feed {
   private static final int REPEATED_BYTES_PER_REQUEST = 2 << 20;
 
   private static final byte[] PROGRESS = "\"progress\"".getBytes(UTF_8);
-  private static final String FROM_AN_OLDER_NODE = "unknown field '" + RecordJson.AFTER_SEQ + "'";
 
-  private record Head(@Nullable String device, long incarnation, long seq, long lastSeq) {}
+  /** An export has at most two lines for an incarnation without records. */
+  private static final int MOST_LINES_HELD = 2;
 
-  private record Incarnation(String device, long number) {}
-
-  /** A blank or unreadable line has no incarnation, and a progress line has seq 0. */
-  private record Line(byte[] bytes, @Nullable Incarnation incarnation, long seq) {
-    boolean isProgress() {
-      return incarnation != null && seq == 0;
-    }
-
-    static Line of(byte[] bytes) {
-      try {
-        Head head = Json.readReply(bytes, Head.class);
-        return new Line(
-            bytes,
-            new Incarnation(String.valueOf(head.device()), head.incarnation()),
-            Math.max(head.seq(), head.lastSeq()));
-      } catch (BadInputException leftToTheNode) {
-        return new Line(bytes, null, 0);
-      }
-    }
-
-    /** Any other line than a progress line that names no seq stays as it is. */
-    byte[] after(long savedSeq) {
-      try {
-        return Json.tree(bytes) instanceof ObjectNode json
-                && RecordJson.isProgress(json)
-                && !json.has(RecordJson.AFTER_SEQ)
-            ? json.put(RecordJson.AFTER_SEQ, savedSeq).toString().getBytes(UTF_8)
-            : bytes;
-      } catch (BadInputException leftToTheNode) {
-        return bytes;
-      }
-    }
-  }
-
+  private final AfterSeqs afterSeqs;
   private final Function<byte[], Future<Recorded>> cluster;
   private final Map<Incarnation, Line> lastRecords =
       CacheBuilder.newBuilder()
@@ -88,15 +48,28 @@ final class Feed {
           .asMap();
   private @Nullable Line beginning;
 
-  Feed(Function<byte[], Future<Recorded>> cluster) {
+  Feed(Function<byte[], Future<Recorded>> cluster, boolean isExport) {
     this.cluster = cluster;
+    afterSeqs = new AfterSeqs(isExport);
+  }
+
+  /** The bytes at the end of these whole lines that only the input's next lines can place. */
+  int bytesToHoldBack(byte[] part) {
+    if (Bytes.indexOf(part, PROGRESS) < 0) {
+      return 0;
+    }
+    return afterSeqs.addTo(Line.allOf(part)).reversed().stream()
+        .limit(MOST_LINES_HELD)
+        .takeWhile(Line::lacksAfterSeq)
+        .mapToInt(line -> line.bytes().length + 1)
+        .sum();
   }
 
   /** Sends the next whole lines. The outcome counts and numbers only those. */
   Recorded send(byte[] part) throws IOException, InterruptedException {
     // Most parts of a load have no progress line, and are parsed while the cluster works on them.
     Future<Recorded> reply = Bytes.indexOf(part, PROGRESS) < 0 ? cluster.apply(part) : null;
-    List<Line> lines = split(part);
+    List<Line> lines = reply == null ? afterSeqs.addTo(Line.allOf(part)) : Line.allOf(part);
     Recorded outcome = reply == null ? post(lines) : ClusterApi.await(reply);
     for (int tried = -1; ; ) {
       Recorded.Refusal refusal = outcome.refusal();
@@ -124,8 +97,7 @@ final class Feed {
         && refused.isProgress()
         && beginning != null
         && (own == null || (own.isProgress() && !own.equals(beginning)))) {
-      // Without its incarnation, so that it is repeated as it is and names no later seq.
-      before.add(new Line(beginning.bytes(), null, 0));
+      before.add(beginning);
     }
     if (own != null) {
       before.add(own);
@@ -171,22 +143,12 @@ final class Feed {
   }
 
   private Recorded post(List<Line> lines) throws IOException, InterruptedException {
-    Recorded outcome = ClusterApi.await(cluster.apply(body(lines, true)));
-    Recorded.Refusal refusal = outcome.refusal();
-    return refusal != null && refusal.reason().equals(FROM_AN_OLDER_NODE)
-        ? ClusterApi.await(cluster.apply(body(lines, false)))
-        : outcome;
-  }
-
-  private byte[] body(List<Line> lines, boolean namingSeqs) {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
-    Set<@Nullable Incarnation> seen = new HashSet<>();
     for (Line line : lines) {
-      Line last = namingSeqs && seen.add(line.incarnation()) ? follows(line) : null;
-      body.writeBytes(last == null || last.seq() == 0 ? line.bytes() : line.after(last.seq()));
+      body.writeBytes(line.bytes());
       body.write('\n');
     }
-    return body.toByteArray();
+    return ClusterApi.await(cluster.apply(body.toByteArray()));
   }
 
   /** The line that shows where a progress line belongs, if it is known. */
@@ -209,6 +171,7 @@ final class Feed {
 
   /** The highest seq counts, since an input may repeat older lines. */
   private void remember(Line line) {
+    afterSeqs.noteSaved(line);
     if (line.incarnation() != null) {
       if (beginning == null) {
         beginning = line;
@@ -220,16 +183,5 @@ final class Feed {
 
   private static long countBefore(List<Line> lines, int end) {
     return lines.subList(0, end).stream().filter(line -> line.incarnation() != null).count();
-  }
-
-  private static List<Line> split(byte[] part) {
-    List<Line> lines = new ArrayList<>();
-    for (int start = 0, end = 0; start < part.length; start = ++end) {
-      while (end < part.length && part[end] != '\n') {
-        end++;
-      }
-      lines.add(Line.of(Arrays.copyOfRange(part, start, end)));
-    }
-    return lines;
   }
 }

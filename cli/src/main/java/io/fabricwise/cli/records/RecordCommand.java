@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -32,6 +33,12 @@ public final class RecordCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
   String file = "";
+
+  @Option(
+      names = "--export",
+      description =
+          "FILE is an export, so an incarnation of which it has only progress lines has no records.")
+  boolean isExport;
 
   @Mixin Target target = new Target();
   @Mixin Output output = new Output();
@@ -50,7 +57,7 @@ public final class RecordCommand implements Callable<Integer> {
   private int record(ClusterApi api) throws IOException, InterruptedException {
     Recorded.Refusal refusal;
     try (InputStream in = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
-      refusal = sendAll(in, new Feed(api::record));
+      refusal = sendAll(in, new Feed(api::record, isExport));
     }
     output.print(
         new Recorded(acknowledged, refusal),
@@ -100,6 +107,15 @@ public final class RecordCommand implements Callable<Integer> {
         to = Math.min(from + partBytes, whole);
         while (to < whole && buffer[to - 1] != '\n') {
           to++;
+        }
+        if (read >= 0 || to < whole) {
+          int placed = to - feed.bytesToHoldBack(Arrays.copyOfRange(buffer, from, to));
+          if (placed > from) {
+            to = placed;
+          } else if (to == whole && held - from < buffer.length) {
+            whole = from;
+            break;
+          }
         }
         long began = System.nanoTime();
         Recorded.Refusal refusal = send(Arrays.copyOfRange(buffer, from, to), feed);

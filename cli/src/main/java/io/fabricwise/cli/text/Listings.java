@@ -3,15 +3,19 @@ package io.fabricwise.cli.text;
 import com.google.common.net.HostAndPort;
 import io.fabricwise.model.Overload;
 import io.fabricwise.model.Placement;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.answer.PacketList;
 import io.fabricwise.model.api.Status;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -29,8 +33,10 @@ public final class Listings {
         new ArrayList<>(Words.limits(explanation.missing(), explanation.lagging()));
     if (explanation.packet() != null) {
       lines.add(packet(explanation.packet()));
+    } else if (explanation.longerKeys() != null) {
+      lines.addAll(of(explanation.longerKeys()));
     } else if (explanation.roots().isEmpty() && explanation.complete()) {
-      lines.add("The device had never held that key by then. Check that it has all its fields.");
+      lines.add("The device had never held that key by then.");
     }
     lines.addAll(new ProofText(explanation.vertices()).trees(explanation.roots(), 0));
     Explanation current = explanation.current();
@@ -38,6 +44,19 @@ public final class Listings {
       lines.add("");
       lines.add("What had changed of that by then, and what held the key instead:");
       lines.addAll(of(current));
+    }
+    return lines;
+  }
+
+  private static List<String> of(Explanation.LongerKeys keys) {
+    List<String> lines = new ArrayList<>();
+    lines.add("That is only part of a key. These have its fields; give one's id to explain:");
+    for (Explanation.Version each : keys.versions()) {
+      Tuple.Key key = Tuple.Key.of(each.relation(), each.key());
+      lines.add("  " + each.id() + "  " + key + (each.held() ? "" : "  (removed)"));
+    }
+    if (keys.total() > keys.versions().size()) {
+      lines.add("  and " + (keys.total() - keys.versions().size()) + " more: give further fields");
     }
     return lines;
   }
@@ -213,10 +232,12 @@ public final class Listings {
               ? "  has sent no progress"
               : "  " + Words.span(device.completeThrough(), now) + " behind";
     }
-    if (!device.gaps().isEmpty()) {
-      Status.Gap gap = device.gaps().getLast();
+    Map<String, Status.Gap> latest = new LinkedHashMap<>();
+    device.gaps().forEach(gap -> latest.put(gap.stream(), gap));
+    for (Status.Gap gap : latest.values()) {
       text +=
-          "  gap from "
+          (gap.stream().equals(StreamKind.STATE.word()) ? "  gap" : "  gap in " + gap.stream())
+              + " from "
               + Words.time(gap.from())
               + (gap.to() == null ? ", not yet restated" : " to " + Words.time(gap.to()));
     }

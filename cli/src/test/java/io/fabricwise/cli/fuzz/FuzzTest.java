@@ -80,6 +80,7 @@ class FuzzTest extends FuzzSuite {
     JsonNode line = Json.tree(input);
     if (RecordJson.isProgress(line)) {
       RecordJson.progress(line);
+      RecordJson.afterSeq(line);
       return;
     }
     StateRecord record = RecordJson.record(line);

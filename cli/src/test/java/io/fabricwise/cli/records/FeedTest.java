@@ -21,10 +21,10 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
-/** An input goes in parts to a cluster that has lost two disks. */
+/** An input goes in parts to a cluster that was restored. */
 class FeedTest {
   private final Map<String, Long> lengths = new HashMap<>();
-  private final Feed feed = new Feed(body -> completedFuture(load(body)));
+  private final Feed feed = new Feed(body -> completedFuture(load(body)), false);
   private int requests;
   private boolean refusesForGood = true;
 
@@ -41,7 +41,7 @@ class FeedTest {
       String device = line.get("device").asText();
       long seq = line.path("seq").asLong();
       if (seq == 0 && !numbered.contains(device)) {
-        return new Recorded(saved, new Recorded.Refusal(i + 1, "two disks", refusesForGood));
+        return new Recorded(saved, new Recorded.Refusal(i + 1, "restored", refusesForGood));
       } else if (seq > lengths.getOrDefault(device, 0L) + 1) {
         return new Recorded(saved, new Recorded.Refusal(i + 1, "a hole", true));
       }
@@ -63,6 +63,19 @@ class FeedTest {
 
   private Recorded send(String... lines) throws Exception {
     return feed.send(String.join("\n", lines).getBytes(UTF_8));
+  }
+
+  @Test
+  void aLineThatWouldPassTheRecordAfterItGetsNoSeq() {
+    String at = ",\"time\":\"2027-01-04T10:00:0%dZ\"}";
+    for (int second : List.of(4, 6)) {
+      String input =
+          progress("a").replaceFirst("}$", at.formatted(second))
+              + "\n"
+              + record("a", 1).replaceFirst("}$", at.formatted(5));
+      Line mark = new AfterSeqs(true).addTo(Line.allOf(input.getBytes(UTF_8))).getFirst();
+      assertThat(mark.lacksAfterSeq()).isEqualTo(second > 5);
+    }
   }
 
   @Test
@@ -104,7 +117,8 @@ class FeedTest {
                   lines.startsWith(beginning)
                       ? new Recorded(lines.lines().count(), null)
                       : refused);
-            });
+            },
+            false);
     resent.send(beginning.getBytes(UTF_8));
 
     assertThat(resent.send(progress("new").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
@@ -128,12 +142,12 @@ class FeedTest {
     send(record("a", 1));
 
     assertThat(send(progress("a"), "", progress("b")))
-        .isEqualTo(new Recorded(1, new Recorded.Refusal(3, "two disks", true)));
+        .isEqualTo(new Recorded(1, new Recorded.Refusal(3, "restored", true)));
   }
 
   @Test
   void aDeviceWithoutRecordsGoesBackToItsFirstLine() throws Exception {
-    String first = progress("idle") + " ";
+    String first = progress("idle").replace("}", ",\"after_seq\":0} ");
     Recorded refused = new Recorded(0, new Recorded.Refusal(1, "restored", true));
     Feed resent =
         new Feed(
@@ -141,7 +155,8 @@ class FeedTest {
               String lines = new String(body, UTF_8);
               return completedFuture(
                   lines.startsWith(first) ? new Recorded(lines.lines().count(), null) : refused);
-            });
+            },
+            false);
     resent.send((first + "\n" + progress("idle")).getBytes(UTF_8));
 
     assertThat(resent.send(progress("idle").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
@@ -149,19 +164,59 @@ class FeedTest {
 
   /** K1. */
   @Test
-  void aProgressLineNamesTheLastSavedSeqToANodeThatTakesIt() throws Exception {
-    List<Long> named = new ArrayList<>();
-    Recorded older = new Recorded(0, new Recorded.Refusal(1, "unknown field 'after_seq'", true));
+  void aProgressLineNamesTheRecordBeforeItInWhicheverPart() throws Exception {
+    assertThat(named(false, record("a", 2), progress("a"), record("a", 3) + "\n" + progress("a")))
+        .containsExactly("2", "3");
+  }
+
+  @Test
+  void orElseTheOneBeforeTheNext() throws Exception {
+    assertThat(
+            named(
+                false,
+                String.join("\n", progress("a"), progress("b"), record("a", 1), record("b", 7))))
+        .containsExactly("0", "6");
+  }
+
+  @Test
+  void anIncarnationHasNoRecordsOnlyIfTheInputIsAnExport() throws Exception {
+    String second = progress("a").replace(":1,", ":2,");
+    String counted = progress("a").replace("}", ",\"without\":\"counts\"}");
+
+    assertThat(named(false, record("b", 1), progress("a"))).containsExactly("");
+    assertThat(named(true, progress("a"))).containsExactly("0");
+    assertThat(named(false, progress("a") + "\n" + second)).containsExactly("0", "0");
+    assertThat(named(false, record("a", 1), second)).containsExactly("0");
+    assertThat(named(false, progress("a") + "\n" + counted)).containsExactly("0", "0");
+  }
+
+  @Test
+  void anOpeningLineWaitsForTheLineThatPlacesIt() {
+    String opening = progress("b") + "\n";
+    String ended = record("a", 1) + "\n" + progress("a") + "\n";
+
+    assertThat(feed.bytesToHoldBack(ended.getBytes(UTF_8))).isZero();
+    assertThat(feed.bytesToHoldBack((ended + opening).getBytes(UTF_8))).isEqualTo(opening.length());
+  }
+
+  /** The {@code after_seq} with which each progress line is sent. */
+  private static List<String> named(boolean isExport, String... parts) throws Exception {
+    List<String> sent = new ArrayList<>();
     Feed live =
         new Feed(
             body -> {
-              named.add(Json.tree(body).path("after_seq").asLong());
-              return completedFuture(named.getLast() == 0 ? new Recorded(1, null) : older);
-            });
-    live.send(record("a", 2).getBytes(UTF_8));
-
-    assertThat(live.send(progress("a").getBytes(UTF_8))).isEqualTo(new Recorded(1, null));
-    assertThat(named).containsExactly(0L, 2L, 0L);
+              List<String> lines = new String(body, UTF_8).lines().toList();
+              sent.addAll(lines);
+              return completedFuture(new Recorded(lines.size(), null));
+            },
+            isExport);
+    for (String part : parts) {
+      live.send(part.getBytes(UTF_8));
+    }
+    return sent.stream()
+        .filter(line -> line.contains("progress"))
+        .map(line -> Json.parse(line).path("after_seq").asText())
+        .toList();
   }
 
   /** C993. */
@@ -174,7 +229,7 @@ class FeedTest {
                 completedFuture(new Recorded(2, null)),
                 failedFuture(new DeniedException("revoked")))
             .iterator();
-    Feed piped = new Feed(_ -> replies.next());
+    Feed piped = new Feed(_ -> replies.next(), false);
     byte[] lines = (record("a", 1) + "\n" + record("b", 1)).getBytes(UTF_8);
     List<String> said = new ArrayList<>();
     Retries.Waiter waiter = (putOff, _) -> said.add(putOff.reason());

@@ -56,11 +56,16 @@ record BlindSpots(
             ? Stream.of(
                     losses.unmodelledFrom(spell.moment(until)),
                     losses.unmodelledBefore(spell),
-                    KeylessEntries.behind(
-                        scope.history(), spell.failingAt(spell.moment(until)), spell.moment(until)))
+                    KeylessEntries.during(
+                        scope,
+                        new Scope.Span(spell.moment(until), until),
+                        spell.failingAt(spell.moment(until))))
                 .flatMap(List::stream)
                 .toList()
-            : losses.unmodelledFrom(losses.span().since());
+            : Stream.concat(
+                    losses.unmodelledFrom(losses.span().since()).stream(),
+                    KeylessEntries.during(scope, losses.span(), List.of()).stream())
+                .toList();
     List<Lack> lacks = new ArrayList<>();
     met.forEach(each -> lacks.add(Lack.of(each.device(), Reason.UNMODELLED)));
     List<Answer.Unmodelled> listed = new ArrayList<>(describe(ancestry, met, until));
@@ -125,6 +130,8 @@ record BlindSpots(
     if (latest instanceof Losses.Latest.Unexplained(Run only)) {
       unproven.addAll(hidingPlaces(scope, ancestry, only, until));
     }
+
+    unproven.addAll(Tenants.overlay(scope));
 
     lacks.addAll(lacks(unproven));
     Known<List<Answer.Unseen>> unconfirmed =

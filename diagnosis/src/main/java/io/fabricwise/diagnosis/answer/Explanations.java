@@ -33,6 +33,7 @@ import io.fabricwise.model.packet.Packet;
 import io.fabricwise.model.packet.PacketId;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@code explain}: one record or packet, with all its ancestors. */
 public final class Explanations {
+  private static final int MOST_LONGER_KEYS = 20;
+
   private final Spellings spellings;
   private final Marks marks;
   private final Ancestry ancestry;
@@ -112,8 +115,27 @@ public final class Explanations {
     long due = at == null ? marks.now() - Durations.PULL_BACK : time;
     Explanation recorded = explanation(null, roots, missing);
     return version.isEmpty()
-        ? recorded
+        ? withLongerKeys(recorded, result.items())
         : withCurrent(recorded, new CurrentReasons(marks, ancestry, time, due).of(version.get()));
+  }
+
+  /** The read of a key also finds those that have further fields. Live ones come first. */
+  private Explanation withLongerKeys(Explanation none, List<StateRecord> found) {
+    List<Explanation.Version> listed =
+        found.stream()
+            .sorted(Comparator.comparing(record -> record.op().removes()))
+            .limit(MOST_LONGER_KEYS)
+            .map(
+                record ->
+                    new Explanation.Version(
+                        record.id(),
+                        record.tuple().relation(),
+                        record.tuple().keyFields(),
+                        record.op().adds()))
+            .toList();
+    return found.isEmpty()
+        ? none
+        : none.withLongerKeys(new Explanation.LongerKeys(found.size(), listed));
   }
 
   private boolean mayHaveGoneAgain(StateRecord version, long time) {
@@ -172,6 +194,6 @@ public final class Explanations {
     List<Vertex> vertices = proof.vertices().stream().map(spellings::asStored).toList();
     return packet == null
         ? Explanation.of(missing, lagging, roots, vertices)
-        : new Explanation(missing, lagging, packet, roots, vertices, null);
+        : new Explanation(missing, lagging, packet, roots, vertices, null, null);
   }
 }

@@ -1,70 +1,84 @@
 package io.fabricwise.diagnosis.answer;
 
+import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
+import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
-import io.fabricwise.model.Value;
-import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.rules.forwarding.Search;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * Entries that no look finds, since they lack the field that it goes by, or have it unreadable.
- * Only a whole table shows them, so it is read only where packets are lost for want of an entry of
- * which the switch has no record at all.
+ * Only a whole table shows them, so it is read unless the index knows that it has none.
+ *
+ * <p>One more member changes where packets go on any switch. One more link or attachment matters
+ * only where packets are lost for want of one.
  */
 final class KeylessEntries {
-  private static final Set<String> NEEDED =
-      Set.of(Relations.MEMBER, Relations.LINK, Relations.ATTACHED);
+  private static final Map<String, String> LOOKED_UP_BY =
+      Map.of(Relations.MEMBER, "group", Relations.LINK, "peer", Relations.ATTACHED, "prefix");
 
   private KeylessEntries() {}
 
-  static List<PathHistory.Unmodelled> behind(History history, List<Branch> failing, long moment) {
-    // A loss may be on every spine, and one program writes them all: one switch stands for the
-    // rest.
-    Map<String, Read.Select> wanted = new TreeMap<>();
+  /**
+   * Those on the packets' way during a span.
+   *
+   * @param failing the packets that are lost as it begins
+   */
+  static List<PathHistory.Unmodelled> during(Scope scope, Scope.Span span, List<Branch> failing) {
+    Set<Read.Select> wanted = new LinkedHashSet<>();
     for (Branch branch : failing) {
       for (Search look : branch.last().searches()) {
-        if (!look.found() && NEEDED.contains(look.relation())) {
-          wanted.putIfAbsent(
-              look.relation(),
-              new Read.Select(
-                  branch.last().device(), look.relation(), look.filter(), moment, moment, true));
+        if (!look.found() && LOOKED_UP_BY.containsKey(look.relation())) {
+          wanted.add(whole(branch.last().device(), look.relation(), span));
         }
       }
     }
-    return wanted.values().stream()
-        .filter(look -> history.read(look).items().isEmpty())
-        .flatMap(look -> missedBy(history, look))
+    Set<Read.Select> tables = new LinkedHashSet<>(wanted);
+    for (PathHistory path : scope.paths().paths()) {
+      for (String device : path.switches(span.since(), span.until())) {
+        tables.add(whole(device, Relations.MEMBER, span));
+      }
+    }
+    Marks history = scope.history();
+    List<Read.Select> reads = tables.stream().filter(it -> !history.hasOnlyKeyed(it)).toList();
+    List<Result<StateRecord>> found = reads.isEmpty() ? List.of() : history.read(reads);
+    return found.stream()
+        .flatMap(table -> table.items().stream())
+        .filter(entry -> entry.op().adds())
+        // With no next hop either, it may well be of another relation with the same name.
+        .filter(
+            entry ->
+                entry.tuple().find("next") != null
+                    || wanted.contains(whole(entry.device(), entry.tuple().relation(), span)))
+        .flatMap(KeylessEntries::ifKeyless)
         .toList();
   }
 
-  private static Stream<PathHistory.Unmodelled> missedBy(History history, Read.Select look) {
-    return history
-        .read(Read.Select.at(look.device(), look.relation(), KeyFilter.ALL, look.until()))
-        .items()
-        .stream()
-        .filter(entry -> entry.op().adds())
-        .flatMap(
-            entry ->
-                unreadableFields(entry.tuple(), look.filter())
-                    .map(field -> "its key has no readable field '" + field + "'")
-                    .map(why -> new PathHistory.Unmodelled(look.device(), false, entry.id(), why)));
+  private static Read.Select whole(String device, String relation, Scope.Span span) {
+    return new Read.Select(device, relation, KeyFilter.ALL, span.since(), span.until());
   }
 
-  private static Stream<String> unreadableFields(Tuple entry, KeyFilter filter) {
-    Map<String, Value> key = entry.keyFields();
-    return Stream.concat(
-        filter.equal().keySet().stream().filter(field -> !key.containsKey(field)),
-        filter.overlapping().keySet().stream()
-            .filter(
-                field -> !key.containsKey(field) || KeyFilter.prefixOf(entry.get(field)) == null));
+  private static Stream<PathHistory.Unmodelled> ifKeyless(StateRecord entry) {
+    return Stream.ofNullable(LOOKED_UP_BY.get(entry.tuple().relation()))
+        .filter(field -> !isReadable(entry.tuple(), field))
+        .map(field -> "its key has no readable field '" + field + "'")
+        .map(why -> new PathHistory.Unmodelled(entry.device(), false, entry.id(), why));
+  }
+
+  private static boolean isReadable(Tuple entry, String field) {
+    return entry.shape().keyNames().contains(field)
+        && (!entry.relation().equals(Relations.ATTACHED)
+            || KeyFilter.prefixOf(entry.get(field)) != null);
   }
 }

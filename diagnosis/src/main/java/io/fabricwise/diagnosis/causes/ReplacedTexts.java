@@ -7,6 +7,7 @@ import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.packet.Outcome;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,8 +28,18 @@ final class ReplacedTexts {
     }
     List<Trial> standing =
         past.reads()
-            .complete(() -> past.reads().filter(enough, it -> !isGone(it.last(), past, onset)));
+            .complete(
+                () ->
+                    past.reads()
+                        .filter(enough, it -> !isGone(it.last(), past, onset) || costASlot(it)));
     return standing.isEmpty() ? enough : standing;
+  }
+
+  /** A route that an edit took from a full table stays out, though the line is written again. */
+  private static boolean costASlot(Trial trial) {
+    return trial.last().branch().outcome() == Outcome.TABLE_FULL
+        && trial.last().removals().stream()
+            .anyMatch(new Counterfactual(trial.world().past(), trial.last().changes())::cites);
   }
 
   private static boolean isGone(Trial.Undo undo, ControlHistory past, LossOnset onset) {

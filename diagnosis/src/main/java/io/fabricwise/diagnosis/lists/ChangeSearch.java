@@ -3,8 +3,8 @@ package io.fabricwise.diagnosis.lists;
 import static io.fabricwise.model.Checks.require;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Streams;
 import io.fabricwise.diagnosis.read.Beginnings;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
@@ -88,6 +88,9 @@ public final class ChangeSearch {
   private boolean listsRestatements;
   private int stubs;
 
+  /** How many reads for a page have passed what one request may take. */
+  private long cutReads;
+
   /** {@code devices} are all that have recorded anything. */
   public ChangeSearch(History history, List<String> devices) {
     this(history, devices, MAX_RECORDS);
@@ -97,7 +100,7 @@ public final class ChangeSearch {
     this.history = history;
     this.devices = devices;
     this.maxRecords = maxRecords;
-    this.restatements = new Restatements(history, missing::add);
+    this.restatements = new Restatements(history, this::lack);
   }
 
   /** A line that has moved is found under its present number only among these. */
@@ -199,19 +202,33 @@ public final class ChangeSearch {
             isChange(record)
                 && filter.matches(record)
                 && (listsRestatements || !wasThereAtFirst(record));
+    long cutAtFirst = cutReads;
+    // Once one device cannot be read on, the others' older records would pass over its own.
+    Iterator<StateRecord> inOrder =
+        new AbstractIterator<>() {
+          @Override
+          protected @Nullable StateRecord computeNext() {
+            StateRecord record =
+                cutReads == cutAtFirst && records.hasNext() ? records.next() : null;
+            return record != null && record.time() >= start ? record : endOfData();
+          }
+        };
     Iterator<List<StateRecord>> batches =
-        Iterators.partition(
-            Streams.stream(records).takeWhile(record -> record.time() >= start).iterator(),
-            Math.clamp(limit + 1L, 128, 4_096));
+        Iterators.partition(inOrder, Math.clamp(limit + 1L, 128, 4_096));
     List<Vertex> found = new ArrayList<>();
     Cursor last = null;
     Cursor next = null;
     for (int read = 0; next == null && batches.hasNext(); ) {
       List<StateRecord> batch = batches.next();
+      long cutBefore = cutReads;
       Set<RecordId> restated =
           listsRestatements
               ? Set.of()
               : restatements.among(batch.stream().filter(matches).toList());
+      // A first batch is taken as it is, or no page would get past it.
+      if (cutReads > cutBefore) {
+        next = last;
+      }
       for (int i = 0; next == null && i < batch.size(); i++) {
         StateRecord record = batch.get(i);
         boolean wanted = matches.test(record) && !restated.contains(record.id());
@@ -232,6 +249,9 @@ public final class ChangeSearch {
         last = new Cursor(start, record.time(), record.id());
       }
     }
+    if (next == null && cutReads > cutAtFirst) {
+      next = last;
+    }
     noteUnknown(writers, next == null ? start : next.time(), Times.of(window.until()));
     return new ChangeList(
         missing,
@@ -240,6 +260,11 @@ public final class ChangeSearch {
         next == null ? null : next.toString(),
         writers.readsAll(),
         found.reversed());
+  }
+
+  private void lack(Missing what) {
+    missing.add(what);
+    cutReads += what.reason() == Reason.TOO_LARGE ? 1 : 0;
   }
 
   /** The devices that are read, and in a large history the inventory, which says who they are. */
@@ -349,7 +374,7 @@ public final class ChangeSearch {
    */
   private boolean goesOnPast(Missing record, Writers writers, long start) {
     if (record.reason() != Reason.EXPIRED) {
-      missing.add(record);
+      lack(record);
       return false;
     } else if (swept.add(record.device())) {
       writers.readCoverageAgain(record.device());

@@ -183,11 +183,13 @@ final class Restatements {
   }
 
   private List<StateRecord> versions(BatchedReads reads, StateRecord record) {
-    List<StateRecord> versions = reads.versions(record, Math.max(now, record.time()));
-    if (versions.isEmpty() && record.op().adds()) {
+    Result<StateRecord> versions = reads.readVersions(record, Math.max(now, record.time()));
+    if (versions.hasOverflowed()) {
+      lacking.accept(new Missing(record.device(), Reason.TOO_LARGE));
+    } else if (versions.items().isEmpty() && record.op().adds()) {
       lacking.accept(new Missing(record.device(), Reason.UNREACHABLE));
     }
-    return versions;
+    return versions.items();
   }
 
   private boolean restates(BatchedReads reads, StateRecord before, StateRecord record) {

@@ -1,4 +1,7 @@
-/** Keeps the questions of one process within its heap. It never alters a complete answer. */
+/**
+ * Keeps the questions of one process within its heap, and counts their work. It never alters a
+ * complete answer.
+ */
 @NullMarked
 package io.fabricwise.diagnosis.memory;
 

@@ -282,6 +282,14 @@ public final class Ancestry {
     return new Citation(cause, time, false).through(time);
   }
 
+  /** The version that a removal took away, which the removal itself need not repeat. */
+  public Optional<StateRecord> removedBy(StateRecord removal) {
+    Cause.ByKey key = new Cause.ByKey(removal.device(), removal.tuple().key());
+    Citation before = new Citation(key, removal.time() - 1, false);
+    Result<StateRecord> result = history.read(List.of(select(key, before.time()))).getFirst();
+    return found(List.of(current(before, result))).stream().findFirst();
+  }
+
   private Link current(Citation citation, Result<StateRecord> result) {
 
     Optional<StateRecord> version =

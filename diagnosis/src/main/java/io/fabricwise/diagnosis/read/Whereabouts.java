@@ -69,6 +69,14 @@ public record Whereabouts(List<Stay> stays) {
     };
   }
 
+  /** Whether it is unlisted at some moment from this one on, and not yet gone. */
+  boolean isInUseFrom(long time) {
+    long past = stays.stream().skip(1).filter(stay -> stay.from() <= time).count();
+    return stays.stream()
+        .skip(past)
+        .anyMatch(stay -> !stay.switches().isEmpty() && stay.evidence() != Evidence.GONE);
+  }
+
   /** Those that it is on at some moment from this one on. */
   List<String> switchesFrom(long time) {
     long past = stays.stream().skip(1).filter(stay -> stay.from() <= time).count();

@@ -20,7 +20,8 @@ final class UnmodelledEdits {
 
   /**
    * Those that changed on some switches at about a time, the nearest first. A line may be saved
-   * before it is typed, or after. Of an edited line, only the new text is given.
+   * before it is typed, or after. Of an edited line, only the new text is given. One that its
+   * adapter calls idle is left out.
    */
   static List<RootCause> near(
       History history, Ancestry ancestry, Collection<String> switches, long time, long until) {
@@ -36,7 +37,7 @@ final class UnmodelledEdits {
                     .toList())
             .stream()
             .flatMap(result -> result.items().stream())
-            .filter(copy -> copy.time() > from)
+            .filter(copy -> copy.time() > from && copy.tuple().find(Relations.IDLE) == null)
             .toList();
     List<StateRecord> lines =
         Origins.of(ancestry, copies).value().stream()

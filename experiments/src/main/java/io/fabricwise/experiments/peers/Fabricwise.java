@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.fabricwise.agent.GrpcTransport;
+import io.fabricwise.agent.DirectTransport;
 import io.fabricwise.agent.Transport;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
@@ -65,7 +65,7 @@ public final class Fabricwise implements Peer {
     }
     api = ClusterApi.to(nodes);
     nodes.nodes().forEach(this::skipPractice);
-    var transport = new GrpcTransport(nodes);
+    var transport = new DirectTransport(nodes);
     nodes.names().forEach(node -> links.put(node, new Link(transport, node)));
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * stand beside the others.
  *
  * @param loss the latest spell in the window
+ * @param earlierOmitted how many outages in the window, of either way, the context does not list
  */
 @JsonIgnoreProperties(value = "complete", allowGetters = true)
 @JsonPropertyOrder({
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
   "loss",
   "attribution",
   "context",
+  "earlier_omitted",
   "trees"
 })
 public record Answer(
@@ -42,6 +44,7 @@ public record Answer(
     @Nullable Loss loss,
     @JsonUnwrapped Attribution attribution,
     Context context,
+    int earlierOmitted,
     @JsonUnwrapped Trees trees) {
 
   /**
@@ -114,14 +117,17 @@ public record Answer(
   }
 
   /**
-   * What else the window holds. Each list has the latest few, oldest first.
+   * What else the window holds. Each list has a few, oldest first.
    *
    * @param repair the change that ended the loss, or that is on its way
-   * @param earlier other spells of loss
+   * @param earlier other spells of loss: the latest and the longest
    * @param transients loss to a failed link or switch, until routing avoided it
    * @param unused headers that the tables would drop, but that the pair's traffic does not use
    * @param unexplained counted loss that goes on beside the diagnosed one
-   * @param wayBack set when the way there is whole and the way back is not
+   * @param wayBack the loss of replies at the window's end, unless that of the packets goes on
+   * @param wayBackEarlier the losses of replies that ended in the window, on the same condition
+   * @param otherVrfs those that have entries for these addresses, and were not traced
+   * @param keep the joint causes whose undoing would take away an address that worked
    * @param traffic null if the counts are not known
    * @param sampled where no packet was counted, what the switches sampled
    * @param untried versions of apps that the causes take on trust
@@ -138,6 +144,7 @@ public record Answer(
       List<Loss> unused,
       @Nullable Loss unexplained,
       @Nullable Loss wayBack,
+      List<Loss> wayBackEarlier,
       @Nullable Traffic traffic,
       List<Sampled> sampled,
       List<Untried> untried,
@@ -145,11 +152,13 @@ public record Answer(
       List<Unmodelled> unmodelled,
       List<Assumed> assumed,
       List<Rewritten> rewritten,
+      List<OtherVrf> otherVrfs,
+      List<RecordId> keep,
       @Nullable String only) {
     public static final Context NONE =
         new Context(
-            null, List.of(), List.of(), List.of(), null, null, null, List.of(), List.of(),
-            List.of(), List.of(), List.of(), List.of(), null);
+            null, List.of(), List.of(), List.of(), null, null, List.of(), null, List.of(),
+            List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), null);
 
     public Context {
       earlier = List.copyOf(earlier);
@@ -162,6 +171,9 @@ public record Answer(
       unmodelled = List.copyOf(requireNonNullElse(unmodelled, List.of()));
       assumed = List.copyOf(requireNonNullElse(assumed, List.of()));
       rewritten = List.copyOf(requireNonNullElse(rewritten, List.of()));
+      wayBackEarlier = List.copyOf(requireNonNullElse(wayBackEarlier, List.of()));
+      otherVrfs = List.copyOf(requireNonNullElse(otherVrfs, List.of()));
+      keep = List.copyOf(requireNonNullElse(keep, List.of()));
     }
   }
 
@@ -170,6 +182,9 @@ public record Answer(
 
   /** A part of some switches' data plane that is not recorded, and how to get evidence of it. */
   public record Unseen(List<String> devices, String part, String advice) {}
+
+  /** A VRF other than the default, and the switches on the way that have its entries. */
+  public record OtherVrf(String vrf, List<String> devices) {}
 
   /** Something that no record can show, and without which probes do not speak for other packets. */
   public record Assumed(List<String> devices, String that) {}

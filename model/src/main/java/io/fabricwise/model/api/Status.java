@@ -1,6 +1,7 @@
 package io.fabricwise.model.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.fabricwise.model.StreamKind;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +57,18 @@ public record Status(
       long records,
       List<Gap> gaps) {}
 
-  /** A span of a device's state that is not known; {@code to} is null until it is restated. */
-  public record Gap(Instant from, @Nullable Instant to) {}
+  /**
+   * A span of one of a device's streams that is not known.
+   *
+   * @param stream {@code state}, {@code counts} or {@code packets}
+   * @param to null until the state is restated
+   */
+  public record Gap(String stream, Instant from, @Nullable Instant to) {
+    public Gap {
+      // The previous release lists only gaps in state.
+      stream = Objects.requireNonNullElse(stream, StreamKind.STATE.word());
+    }
+  }
 
   /** The time before which each tier has expired on some device, or null if none of it has. */
   public record Retention(

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -43,7 +44,7 @@ public final class RecordJson {
   /** "The lines before this one are all there is up to this time." */
   public record Progress(String device, long incarnation, long time) {}
 
-  /** On a progress line: the last record that its writer knows to be saved. */
+  /** On a progress line: the seq of the last record before it, or 0 if there is none. */
   public static final String AFTER_SEQ = "after_seq";
 
   private RecordJson() {}
@@ -61,13 +62,25 @@ public final class RecordJson {
         StreamId.checkDeviceName(text(line, "device")), positive(line, "incarnation"), time);
   }
 
-  /** 0 if the progress line names none. */
-  public static long afterSeq(JsonNode line) {
-    long seq = line.hasNonNull(AFTER_SEQ) ? positive(line, AFTER_SEQ) : 0;
-    require(seq < Long.MAX_VALUE, "'%s' is too large", AFTER_SEQ);
-    return seq;
+  public static OptionalLong afterSeq(JsonNode line) {
+    if (!line.hasNonNull(AFTER_SEQ)) {
+      return OptionalLong.empty();
+    }
+    JsonNode seq = line.get(AFTER_SEQ);
+    require(
+        seq.isIntegralNumber() && seq.bigIntegerValue().signum() >= 0,
+        "'%s' must be a whole number, 0 or more",
+        AFTER_SEQ);
+    require(
+        seq.canConvertToLong() && seq.longValue() < Long.MAX_VALUE, "'%s' is too large", AFTER_SEQ);
+    return OptionalLong.of(seq.longValue());
   }
 
+  public static ObjectNode toJson(Progress progress, long afterSeq) {
+    return toJson(progress).put(AFTER_SEQ, afterSeq);
+  }
+
+  /** For a line that follows its last record in the same request. */
   public static ObjectNode toJson(Progress progress) {
     return NODES
         .objectNode()

@@ -54,7 +54,7 @@ public final class Revocations implements AutoCloseable {
   private static final long STARTING_GOSSIP_MILLIS = 50;
   private static final long REPLY_SECONDS = 3;
 
-  /** Like {@code peer/revocations}, but only a node that counts by shards has it. */
+  /** The same as {@code peer/revocations}. A node of ca6e27d9 asks for it until it has a reply. */
   public static final String BY_SHARDS = "peer/revocations-by-shards";
 
   static final Duration LEASE = Duration.ofSeconds(30);
@@ -64,6 +64,11 @@ public final class Revocations implements AutoCloseable {
   public record Cluster(String self, Placement placement, Function<String, ClusterApi> api) {
     List<String> others() {
       return placement.holders().stream().filter(node -> !node.equals(self)).toList();
+    }
+
+    /** Whether one of these has every revocation that any node has called done. */
+    boolean knowAll(Set<String> nodes) {
+      return !placement.isQuorum(node -> !nodes.contains(node));
     }
   }
 
@@ -83,7 +88,6 @@ public final class Revocations implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("revocations").daemon().factory());
   private final Path file;
-  private final Quorums quorums;
   private final KnownRevocations spare;
   private final Supplier<Cluster> peers;
   private final LongSupplier nanos;
@@ -109,7 +113,6 @@ public final class Revocations implements AutoCloseable {
   Revocations(Path file, KnownRevocations spare, Supplier<Cluster> peers, LongSupplier nanos)
       throws IOException {
     this.file = file;
-    quorums = new Quorums(file.resolveSibling("BY_SHARDS"));
     this.spare = spare;
     this.peers = peers;
     this.nanos = nanos;
@@ -198,7 +201,7 @@ public final class Revocations implements AutoCloseable {
   public boolean revoke(Revoked more) {
     Cluster cluster = peers.get();
     merge(more);
-    Predicate<Round> done = round -> quorums.isQuorum(cluster.placement(), round.saved);
+    Predicate<Round> done = round -> cluster.placement().isQuorum(round.saved::contains);
     return done.test(exchange(cluster, cluster.others(), done));
   }
 
@@ -209,11 +212,12 @@ public final class Revocations implements AutoCloseable {
   private void gossip() {
     try {
       Cluster cluster = peers.get();
-      indispensable = quorums.knowAll(cluster.placement(), Set.of(cluster.self()));
+      indispensable = cluster.knowAll(Set.of(cluster.self()));
       // One refusal may be of an old connection, made before this node's certificate was replaced.
       boolean inDoubt = !current || isTurnedAwayByOneOf(cluster);
       if (inDoubt || isOlderThan(RENEW_AFTER)) {
-        Predicate<Round> heardMost = round -> quorums.isQuorum(cluster.placement(), round.answered);
+        Predicate<Round> heardMost =
+            round -> cluster.placement().isQuorum(round.answered::contains);
         Round round = exchange(cluster, cluster.others(), heardMost);
         if (heardMost.test(round)) {
           shutOut = false;
@@ -224,9 +228,6 @@ public final class Revocations implements AutoCloseable {
           complainOfOwnCredential();
         }
       }
-      if (current) {
-        quorums.unseenAmong(cluster.others()).forEach(peer -> askHowItCounts(cluster, peer));
-      }
     } finally {
       firstRound.complete(null);
       var _ =
@@ -235,22 +236,6 @@ public final class Revocations implements AutoCloseable {
               current || shutOut ? GOSSIP_MILLIS : STARTING_GOSSIP_MILLIS,
               TimeUnit.MILLISECONDS);
     }
-  }
-
-  private void askHowItCounts(Cluster cluster, String peer) {
-    var _ =
-        cluster
-            .api()
-            .apply(peer)
-            .post(BY_SHARDS, Json.write(all()).getBytes(UTF_8))
-            .thenAcceptAsync(
-                reply -> {
-                  if (merge(new Revoked(Json.read(reply, Held.class).serials())).unsaved()
-                      == null) {
-                    quorums.see(peer, cluster.others());
-                  }
-                },
-                timer);
   }
 
   private boolean isTurnedAwayByOneOf(Cluster cluster) {
@@ -275,7 +260,7 @@ public final class Revocations implements AutoCloseable {
           synchronized (round) {
             // Before the round can be seen to be enough, so that a node is never current and lapsed
             // for a moment.
-            if (quorums.knowAll(cluster.placement(), Sets.union(round.answered, Set.of(node)))) {
+            if (cluster.knowAll(Sets.union(round.answered, Set.of(node)))) {
               knewAllAt.accumulateAndGet(askedAt, Math::max);
             }
             round.answered.add(node);

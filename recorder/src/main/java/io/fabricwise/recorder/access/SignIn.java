@@ -81,7 +81,12 @@ final class SignIn {
             .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
             .set(
                 HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-                "authorization, " + ClusterApi.HELD_HEADER)
+                String.join(
+                    ", ",
+                    "authorization",
+                    ClusterApi.HELD_HEADER,
+                    ClusterApi.CLOCK_HEADER,
+                    ClusterApi.ASKER_HEADER))
             .build());
   }
 

@@ -13,6 +13,7 @@ import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.server.ServerBuilder;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
+import io.fabricwise.client.InitFolder;
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.api.NodeList;
@@ -72,6 +73,7 @@ public final class NodesApi implements AutoCloseable {
     post(server, "/v1/nodes/add", changes, this::add);
     post(server, "/v1/nodes/drain", changes, request -> changed(keeper.drain(name(request))));
     post(server, "/v1/nodes/remove", changes, request -> changed(keeper.remove(name(request))));
+    post(server, "/v1/nodes/found", changes, this::found);
     post(server, "/v1/nodes/stop", changes, _ -> stopIfSafe());
     post(server, MapKeeper.PEER_PATH, calls, this::call);
   }
@@ -87,6 +89,19 @@ public final class NodesApi implements AutoCloseable {
         node.map().members().size() >= Placement.COPIES,
         "a cluster of fewer than three nodes cannot grow: export it into a new one");
     return changed(keeper.add(Json.read(request.content().array(), ClusterMap.Member.class)));
+  }
+
+  private HttpResponse found(AggregatedHttpRequest request) {
+    InitFolder.Grant grant = Json.read(request.content().array(), InitFolder.Grant.class);
+    boolean taken = node.grantFounding(grant.members()).join();
+    require(
+        taken || node.isReady(),
+        "the folder of %s lacks members that were added since. Set its host up again from hosts/%s",
+        node.self(),
+        node.self());
+    return node.isReady()
+        ? json(HttpStatus.OK, Map.of())
+        : problem(HttpStatus.SERVICE_UNAVAILABLE, "it has the grant, and is waiting for its peers");
   }
 
   private static String name(AggregatedHttpRequest request) {

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.api;
 
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.api.Status;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds {@code status} from the same reads that questions use, so that the two agree. */
@@ -35,12 +37,12 @@ final class StatusReport {
     List<Result<Object>> state =
         read(history, names, name -> Read.Select.at(name, Relations.RETIRED, KeyFilter.ALL, now));
     RackPair anyPair = new RackPair(0, 0);
+    List<Result<Object>> counts =
+        read(history, names, name -> new Read.Traffic(name, anyPair, now, 0));
+    List<Result<Object>> packets =
+        read(history, names, name -> new Read.Packets(name, anyPair, now, 0, 1));
     Status.Retention retention =
-        new Status.Retention(
-            expiredBefore(state),
-            expiredBefore(read(history, names, name -> new Read.Traffic(name, anyPair, now, 0))),
-            expiredBefore(
-                read(history, names, name -> new Read.Packets(name, anyPair, now, 0, 1))));
+        new Status.Retention(expiredBefore(state), expiredBefore(counts), expiredBefore(packets));
     return new Status(
         devices.complete(),
         Times.instant(now),
@@ -56,7 +58,14 @@ final class StatusReport {
                         streams.waitsOf(node.name())))
             .toList(),
         IntStream.range(0, names.size())
-            .mapToObj(i -> device(names.get(i), state.get(i), now))
+            .mapToObj(
+                i ->
+                    device(
+                        names.get(i),
+                        state.get(i),
+                        counts.get(i).coverage(),
+                        packets.get(i).coverage(),
+                        now))
             .toList(),
         retention,
         streams.origin().map(Origin::leastIncarnation).orElse(null));
@@ -71,7 +80,8 @@ final class StatusReport {
     return history.<Object>read(names.stream().map(read).toList());
   }
 
-  private static Status.Device device(String name, Result<Object> retirement, long now) {
+  private static Status.Device device(
+      String name, Result<Object> retirement, Coverage counts, Coverage packets, long now) {
     Coverage coverage = retirement.coverage();
     boolean retired = !retirement.items().isEmpty();
     long through = coverage.completeThrough();
@@ -82,14 +92,25 @@ final class StatusReport {
         retired,
         coverage.incarnationAt(Long.MAX_VALUE),
         coverage.lives().stream().mapToLong(Coverage.Life::lastSeq).sum(),
-        coverage.holes().stream()
-            .filter(hole -> !retired && hole.reason() == Reason.GAP)
-            .map(
-                hole ->
-                    new Status.Gap(
-                        Times.instant(hole.from()),
-                        hole.to() == Long.MAX_VALUE ? null : Times.instant(hole.to())))
+        Stream.of(
+                gaps(StreamKind.STATE, coverage),
+                gaps(StreamKind.COUNTS, counts),
+                gaps(StreamKind.PACKETS, packets))
+            .flatMap(gaps -> gaps)
+            .filter(_ -> !retired)
+            .sorted(Comparator.comparing(Status.Gap::from))
             .toList());
+  }
+
+  private static Stream<Status.Gap> gaps(StreamKind stream, Coverage coverage) {
+    return coverage.holes().stream()
+        .filter(hole -> hole.reason() == Reason.GAP)
+        .map(
+            hole ->
+                new Status.Gap(
+                    stream.word(),
+                    Times.instant(hole.from()),
+                    hole.to() == Long.MAX_VALUE ? null : Times.instant(hole.to())));
   }
 
   private static @Nullable Instant expiredBefore(List<Result<Object>> results) {

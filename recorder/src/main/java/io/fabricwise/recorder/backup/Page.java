@@ -84,7 +84,7 @@ record Page(
         batch.getCompleteThrough(),
         batch.getEntriesList(),
         batch.getClaimToken(),
-        batch.getTrialMark(),
+        batch.getAbsent(),
         batch.getDevice().isEmpty()
             ? List.of()
             : List.of(Json.read(batch.getDeviceBytes().toByteArray(), Origin.Break[].class)));
@@ -100,7 +100,7 @@ record Page(
             .setCompleteThrough(expiredBefore)
             .addAllEntries(entries)
             .setClaimToken(edition)
-            .setTrialMark(absent)
+            .setAbsent(absent)
             .setDevice(restores.isEmpty() ? "" : Json.write(restores))
             .build()
             .toByteArray());

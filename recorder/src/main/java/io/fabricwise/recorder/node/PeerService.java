@@ -1,13 +1,8 @@
 package io.fabricwise.recorder.node;
 
 import io.fabricwise.recorder.streams.member.StreamNode;
-import io.fabricwise.wire.peer.Closed;
 import io.fabricwise.wire.peer.Envelope;
-import io.fabricwise.wire.peer.PeerGrpc;
 import io.fabricwise.wire.peer.PeerMessage;
-import io.grpc.Status;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Passes the peers' messages to the loop, and reads no further ahead than a few envelopes. */
-final class PeerService extends PeerGrpc.PeerImplBase {
+final class PeerService {
   private static final int WINDOW = 8;
   private static final String OTHER_VERSION = "this recorder speaks version " + PeerLink.VERSION;
 
@@ -62,42 +57,5 @@ final class PeerService extends PeerGrpc.PeerImplBase {
           messages.forEach(each -> node.receiveWellFormed(from, each));
           handled.run();
         });
-  }
-
-  @Override
-  public StreamObserver<Envelope> send(StreamObserver<Closed> closed) {
-    ServerCallStreamObserver<Closed> call = (ServerCallStreamObserver<Closed>) closed;
-    call.disableAutoRequest();
-    call.setOnCancelHandler(() -> {});
-    call.request(WINDOW);
-    return new StreamObserver<>() {
-      // On the loop. Asking for more wakes a network thread, so it is done in halves.
-      private int handled;
-
-      @Override
-      public void onNext(Envelope envelope) {
-        if (envelope.getVersion() != PeerLink.VERSION) {
-          call.onError(Status.UNIMPLEMENTED.withDescription(OTHER_VERSION).asException());
-          return;
-        }
-        pass(
-            envelope,
-            () -> {
-              if (++handled == WINDOW / 2) {
-                handled = 0;
-                call.request(WINDOW / 2);
-              }
-            });
-      }
-
-      @Override
-      public void onError(Throwable error) {}
-
-      @Override
-      public void onCompleted() {
-        call.onNext(Closed.getDefaultInstance());
-        call.onCompleted();
-      }
-    };
   }
 }

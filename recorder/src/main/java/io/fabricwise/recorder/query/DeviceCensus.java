@@ -22,7 +22,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +109,6 @@ final class DeviceCensus {
         unconfirmed.addAll(devices.getUnconfirmedList());
         if (devices.getMapVersion() == own.placement().version()) {
           caughtUp.put(reply.node(), Set.copyOf(devices.getCaughtUpList()));
-        } else if (devices.getMapVersion() == 0) {
-          caughtUp.put(reply.node(), duringUpgrade(reply.node(), own));
         } else {
           mapsDiffered = true;
         }
@@ -126,13 +123,6 @@ final class DeviceCensus {
 
   private static IntStream shards(Streams.Witness own) {
     return IntStream.range(0, own.holders().size());
-  }
-
-  /** A node of 0.1.0 says only in its heartbeats whether it has caught up. */
-  private Set<Integer> duringUpgrade(String node, Streams.Witness own) {
-    return streams.nodes().stream().anyMatch(each -> each.name().equals(node) && each.caughtUp())
-        ? shards(own).boxed().collect(Collectors.toSet())
-        : Set.of();
   }
 
   private static boolean isWitnessed(

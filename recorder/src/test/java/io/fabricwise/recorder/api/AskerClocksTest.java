@@ -4,13 +4,12 @@ import static io.fabricwise.model.Times.HOUR;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.InetAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AskerClocksTest {
-  private static final InetAddress ONE = InetAddress.ofLiteral("192.0.2.1");
-  private static final InetAddress OTHER = InetAddress.ofLiteral("192.0.2.2");
+  private static final String ONE = "one";
+  private static final String OTHER = "other";
 
   private long now = 100 * HOUR;
   private long stepped;
@@ -76,7 +75,42 @@ class AskerClocksTest {
     assertThat(waitOf(ONE, HOUR + 4 * SECOND)).isEqualTo(4 * SECOND);
   }
 
-  private long waitOf(InetAddress asker, long lead) {
+  /** K5. */
+  @Test
+  void aSlowClockHidesNoFreeze() {
+    assertThat(waitOf(ONE, -4 * SECOND)).isZero();
+    now += HOUR;
+
+    assertThat(waitOf(ONE, 2 * SECOND)).isEqualTo(4 * SECOND);
+    now += 4 * SECOND;
+    assertThat(waitOf(ONE, 2 * SECOND)).isZero();
+    now += 4 * SECOND;
+    assertThat(waitOf(ONE, 2 * SECOND)).isZero();
+  }
+
+  @Test
+  void norDoesOneThatHasBeenSetBack() {
+    for (long lead : List.of(0L, -HOUR, -HOUR)) {
+      assertThat(waitOf(ONE, lead)).isZero();
+      now += 5 * SECOND;
+    }
+
+    assertThat(waitOf(ONE, 6 * SECOND - HOUR)).isEqualTo(4 * SECOND);
+  }
+
+  @Test
+  void requestsThatQueuedAtAPausedNodeMakeNoClockSlow() {
+    waitOf(ONE, 0);
+    now += HOUR;
+    for (long queued = 20 * SECOND; queued >= 0; queued -= SECOND / 2) {
+      assertThat(waitOf(ONE, -queued)).isZero();
+    }
+    now += 5 * SECOND;
+
+    assertThat(waitOf(ONE, 0)).isZero();
+  }
+
+  private long waitOf(String asker, long lead) {
     return Math.max(0, clocks.notBefore(asker, now + lead, now) - now);
   }
 }

@@ -84,7 +84,7 @@ class ManyDevicesTest {
             });
     String lines =
         IntStream.range(0, DEVICES)
-            .mapToObj(n -> RecordJson.toJson(new RecordJson.Progress("d" + n, 1, Times.HOUR)))
+            .mapToObj(n -> RecordJson.toJson(new RecordJson.Progress("d" + n, 1, Times.HOUR), 0))
             .map(Json::write)
             .collect(joining("\n"));
     try (Store store = Store.open(directory, StoreOptions.DEFAULTS, _ -> {})) {

@@ -61,7 +61,7 @@ class ExportedCoverageTest {
       count(source, "tor", run);
     }
     copy.record(A, export(source, "tor"));
-    source.record(A, progress("tor", 2, 280));
+    source.record(A, progress("tor", 2, 280, 1));
     String lines = export(source, "tor");
     assertThat(export(source, Map.of("device", "tor"))).isEqualTo(lines);
 
@@ -80,8 +80,9 @@ class ExportedCoverageTest {
 
   @Test
   void anIncarnationBeginsWhenItDidThoughItsFirstRecordCameLaterOrNever() {
-    source.record(A, progress("quiet", 1, 0) + restated("quiet", 1, 30) + progress("quiet", 1, 49));
-    source.record(A, progress("quiet", 2, 50) + progress("quiet", 2, 100));
+    source.record(
+        A, progress("quiet", 1, 0, 0) + restated("quiet", 1, 30) + progress("quiet", 1, 49));
+    source.record(A, progress("quiet", 2, 50, 0) + progress("quiet", 2, 100, 0));
 
     copy.record(A, export(source, "quiet"));
     copy.record(A, export(source, "quiet"));
@@ -93,7 +94,7 @@ class ExportedCoverageTest {
 
   @Test
   void theDefaultsKeepAnIncarnationsBeginningToo() {
-    source.record(A, progress("idle", 1, 0) + progress("idle", 1, 50));
+    source.record(A, progress("idle", 1, 0, 0) + progress("idle", 1, 50, 0));
 
     assertThat(export(source, Map.of("device", "idle"))).isEqualTo(export(source, "idle"));
   }
@@ -162,6 +163,11 @@ class ExportedCoverageTest {
   private String progress(String device, long incarnation, int second) {
     return Json.write(RecordJson.toJson(new RecordJson.Progress(device, incarnation, at(second))))
         + "\n";
+  }
+
+  private String progress(String device, long incarnation, int second, long afterSeq) {
+    var progress = new RecordJson.Progress(device, incarnation, at(second));
+    return Json.write(RecordJson.toJson(progress, afterSeq)) + "\n";
   }
 
   private long at(int second) {

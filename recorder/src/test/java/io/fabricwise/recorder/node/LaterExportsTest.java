@@ -364,7 +364,7 @@ class LaterExportsTest {
           A,
           version(1, 1, 10)
               + progress(1, 20)
-              + progress(2, 30)
+              + line(RecordJson.toJson(new RecordJson.Progress("app", 2, at(30)), 0))
               + version(2, 1, 60)
               + progress(2, 100));
       assertThat(unknownToADiagnosis(cluster, 45)).contains(Reason.GAP);

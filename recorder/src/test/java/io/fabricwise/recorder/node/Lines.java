@@ -38,7 +38,10 @@ final class Lines {
   /** The lines since the last call, and every device's progress. */
   String take() {
     for (String device : lastSeqs.keySet()) {
-      text.append(Json.write(RecordJson.toJson(new RecordJson.Progress(device, 1, time))))
+      text.append(
+              Json.write(
+                  RecordJson.toJson(
+                      new RecordJson.Progress(device, 1, time), lastSeqs.get(device))))
           .append('\n');
     }
     String lines = text.toString();

@@ -38,11 +38,6 @@ class LostDisksTest {
 
       assertRefused(cluster, lines.take());
 
-      // As far as the nodes can tell, this too may be an older request.
-      cluster.record(A, lost);
-      lines.time += Times.SECOND;
-      assertRefused(cluster, lines.take());
-
       SupervisedCluster.eventually()
           .untilAsserted(
               () -> {
@@ -106,6 +101,6 @@ class LostDisksTest {
   private static void assertRefused(SupervisedCluster cluster, String progress) {
     assertThat(
             SupervisedCluster.insist(cluster.ask(A), progress.getBytes(UTF_8)).refusal().reason())
-        .contains("two disks");
+        .contains("a hole");
   }
 }

@@ -152,7 +152,7 @@ class NodeTest {
     stopOneAndRestartAnother();
     ClusterApi api = ClusterApi.to(folder);
 
-    assertThat(load(api, progress("quiet", 5) + progress("new", 5)))
+    assertThat(load(api, progress("quiet", 5, 2) + progress("new", 5, 0)))
         .isEqualTo(new Recorded(2, null));
     assertThat(append(batch("quiet", 3, record(T + SECOND, "late"))).getRefusals(0).getMessage())
         .contains("already complete");
@@ -189,9 +189,9 @@ class NodeTest {
         .until(() -> append(batch("busy", 1, record(T, "first"))).getRefusalsList().isEmpty());
   }
 
-  private static String progress(String device, int seconds) {
+  private static String progress(String device, int seconds, long afterSeq) {
     var line = new RecordJson.Progress(device, 1, T + seconds * SECOND);
-    return Json.write(RecordJson.toJson(line)) + "\n";
+    return Json.write(RecordJson.toJson(line, afterSeq)) + "\n";
   }
 
   private static Recorded load(ClusterApi api, String lines) throws Exception {
@@ -257,7 +257,7 @@ class NodeTest {
       assertThat(list.nodes())
           .filteredOn(node -> node.name().equals("recorder-1"))
           .noneMatch(node -> node.state().equals("down"));
-      assertThat(load(anyNode, progress("config", turn + 1)).refusal()).isNull();
+      assertThat(load(anyNode, progress("config", turn + 1, 1)).refusal()).isNull();
     }
 
     cut.end(faults);

@@ -7,19 +7,16 @@ import com.google.protobuf.ByteString;
 import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.server.Server;
-import com.linecorp.armeria.server.grpc.GrpcService;
+import com.linecorp.armeria.server.ServerBuilder;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.Credential;
 import io.fabricwise.client.local.LocalCluster;
 import io.fabricwise.recorder.cluster.KnownMap;
 import io.fabricwise.recorder.streams.Network.Link;
-import io.fabricwise.wire.peer.Closed;
 import io.fabricwise.wire.peer.Envelope;
 import io.fabricwise.wire.peer.PeerGrpc;
 import io.fabricwise.wire.peer.PeerMessage;
 import io.fabricwise.wire.peer.Ping;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -30,7 +27,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real links to a peer that speaks only gRPC, and reads one envelope of each. */
+/** Real links to a peer that reads one envelope of each. */
 class PeerLinksTest {
   private static final String SELF = "recorder-0";
   private static final String PEER = "recorder-1";
@@ -76,38 +73,27 @@ class PeerLinksTest {
 
   private Server stalledPeer(ClusterFolder folder) throws IOException {
     Credential credential = Credential.read(folder.credential());
-    Server server =
+    ServerBuilder builder =
         Server.builder()
             .port(
                 new InetSocketAddress(LocalCluster.HOST, folder.node(PEER).port()),
                 SessionProtocol.HTTPS)
             .tls(TlsKeyPair.of(credential.key(), credential.certificate()))
-            .maxRequestLength(0)
-            .requestTimeoutMillis(0)
-            .service(GrpcService.builder().addService(new ReadsOne()).build())
-            .build();
+            .service(
+                "/" + PeerGrpc.getSendMethod().getFullMethodName(),
+                (context, _) ->
+                    DirectCall.accept(
+                        context, context.eventLoop().withoutContext(), this::readOne));
+    DirectCall.allowOn(builder);
+    Server server = builder.build();
     server.start().join();
     return server;
   }
 
-  private final class ReadsOne extends PeerGrpc.PeerImplBase implements StreamObserver<Envelope> {
-    @Override
-    public StreamObserver<Envelope> send(StreamObserver<Closed> closed) {
-      var call = (ServerCallStreamObserver<Closed>) closed;
-      call.disableAutoRequest();
-      call.request(1);
-      return this;
-    }
-
-    @Override
-    public void onNext(Envelope envelope) {
-      received.addAll(envelope.getMessagesList());
-    }
-
-    @Override
-    public void onError(Throwable error) {}
-
-    @Override
-    public void onCompleted() {}
+  private DirectCall.Receiver readOne(DirectCall call) {
+    return message -> {
+      call.setReading(false);
+      received.addAll(Envelope.parseFrom(message).getMessagesList());
+    };
   }
 }

@@ -26,7 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A feed is sent again, in two requests, into a cluster whose backup has only the first. */
+/**
+ * A feed is sent again, in two requests, into a cluster whose backup has only the first. Each
+ * progress line names the seq at which that cluster ends, so only the restore speaks against it.
+ */
 @Timeout(600)
 class ResentFeedTest {
   private static final String NODE = "recorder-0";
@@ -39,17 +42,17 @@ class ResentFeedTest {
   @Test
   void neitherALiveProgressLineNorARestartInBetweenKeepsTheRestOut() throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
-      String live = progress(Times.of(Instant.now()));
+      String live = progress("app", Times.of(Instant.now()), 1);
       assertThat(cluster.ask(NODE).record(live.getBytes(UTF_8)).join().refusal()).isNotNull();
       cluster.stopAll();
       cluster.startAll();
 
       lines.time += Times.SECOND;
-      String progressBetween = progress(lines.time);
+      String progressBetween = progress("app", lines.time, 1);
       String last = note(2);
       cluster.record(NODE, progressBetween + last);
-      cluster.record(NODE, last + live);
-      cluster.record(NODE, progress(Times.of(Instant.now())));
+      cluster.record(NODE, last + progress("app", Times.of(Instant.now()), 2));
+      cluster.record(NODE, progress("app", Times.of(Instant.now()), 2));
     }
   }
 
@@ -57,7 +60,7 @@ class ResentFeedTest {
   void norDoesOneThatItsWriterHasKeptSinceBeforeTheRestore() throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       byte[] rest = note(2).getBytes(UTF_8);
-      byte[] kept = progress(lines.time + Times.SECOND).getBytes(UTF_8);
+      byte[] kept = progress("app", lines.time + Times.SECOND, 1).getBytes(UTF_8);
       var _ = SupervisedCluster.insist(cluster.ask(NODE), kept);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), rest).refusal()).isNull();
@@ -69,12 +72,13 @@ class ResentFeedTest {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
       cluster.record(NODE, restated("repo", 1, lost));
-      byte[] behindARepeat = (progress("repo", lost) + progress("repo", lost + 2)).getBytes(UTF_8);
+      byte[] behindARepeat =
+          (progress("repo", lost, 1) + progress("repo", lost + 2, 1)).getBytes(UTF_8);
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), behindARepeat).refusal()).isNotNull();
-      byte[] kept = progress("repo", lost + 2).getBytes(UTF_8);
+      byte[] kept = progress("repo", lost + 2, 1).getBytes(UTF_8);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept).refusal()).isNotNull();
-      cluster.record(NODE, restated("repo", 2, lost + 1) + progress("repo", lost + 2));
+      cluster.record(NODE, restated("repo", 2, lost + 1) + progress("repo", lost + 2, 2));
     }
   }
 
@@ -82,7 +86,7 @@ class ResentFeedTest {
   void norOneThatComesWithARecordFromBeyondTheRest() throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       String rest = note(2);
-      String kept = progress(lines.time + 1) + restated("app", 3, lines.time + 2);
+      String kept = progress("app", lines.time + 1, 1) + restated("app", 3, lines.time + 2);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept.getBytes(UTF_8)).acknowledged())
           .isZero();
@@ -95,7 +99,7 @@ class ResentFeedTest {
   void norOneThatComesBeforeItsIncarnationsFirstRecord() throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
-      byte[] kept = restarted(progress(lost + 2)).getBytes(UTF_8);
+      byte[] kept = restarted(progress("app", lost + 2, 0)).getBytes(UTF_8);
       byte[] rest = restarted(restated("app", 1, lost + 1)).getBytes(UTF_8);
       var _ = SupervisedCluster.insist(cluster.ask(NODE), kept);
 
@@ -110,20 +114,20 @@ class ResentFeedTest {
     String latest = quiet.lines().findFirst().orElseThrow() + "\n";
     try (var cluster = new SupervisedCluster(restoredWith(quiet + note(1)))) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
-      String kept = restarted(progress(lost + 2));
+      String kept = restarted(progress("app", lost + 2, 0));
       for (String request :
           List.of(
               latest + kept,
               quiet + kept,
-              progress("new", lost + 2) + restated("new", 1, lost + 1))) {
+              progress("new", lost + 2, 0) + restated("new", 1, lost + 1))) {
         assertThat(SupervisedCluster.insist(cluster.ask(NODE), request.getBytes(UTF_8)).refusal())
             .as(request)
             .isNotNull();
       }
 
-      cluster.record(NODE, latest + progress("new", lost + 2));
+      cluster.record(NODE, latest + progress("new", lost + 2, 0));
       cluster.record(NODE, restarted(restated("app", 1, lost + 1)) + restated("new", 1, lost + 1));
-      cluster.record(NODE, quiet + progress("idle", lost));
+      cluster.record(NODE, quiet + progress("idle", lost, 0));
     }
   }
 
@@ -135,7 +139,7 @@ class ResentFeedTest {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
       var _ =
           SupervisedCluster.insist(
-              cluster.ask(NODE), (resend + progress("new", lost + 2)).getBytes(UTF_8));
+              cluster.ask(NODE), (resend + progress("new", lost + 2, 0)).getBytes(UTF_8));
 
       cluster.record(NODE, restated("new", 1, lost + 1));
     }
@@ -147,15 +151,15 @@ class ResentFeedTest {
     String latest = recordAlone("app", 1);
     try (var cluster = new SupervisedCluster(restoredWith(latest))) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
-      String idle = progress("idle", lost) + progress("idle", Times.of(Instant.now()));
-      String first = latest + progress("late", lost) + progress("restarted", lost) + idle;
+      String idle = progress("idle", lost, 0) + progress("idle", Times.of(Instant.now()), 0);
+      String first = latest + progress("late", lost, 0) + progress("restarted", lost, 0) + idle;
       String second = restated("late", 1, lost + 1) + restarted(restated("restarted", 1, lost + 1));
 
       for (String request : List.of(first, second, first, second, first + second)) {
         assertThat(SupervisedCluster.insist(cluster.ask(NODE), request.getBytes(UTF_8)))
             .isEqualTo(new Recorded(request.lines().count(), null));
       }
-      String named = latest + progress("new", lost).replace("}", ",\"after_seq\":1}");
+      String named = latest + progress("new", lost, 1);
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), named.getBytes(UTF_8)).refusal())
           .isNotNull()
           .matches(refusal -> refusal.reason().contains("hole"));
@@ -169,8 +173,8 @@ class ResentFeedTest {
     String latest = recordAlone("app", 1);
     try (var cluster = new SupervisedCluster(restoredWith(latest))) {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
-      String kept = progress("idle", lost + 2);
-      String live = progress("idle", Times.of(Instant.now()));
+      String kept = progress("idle", lost + 2, 0);
+      String live = progress("idle", Times.of(Instant.now()), 0);
       cluster.record(NODE, latest + kept + live);
       cluster.stopAll();
       cluster.startAll();
@@ -179,14 +183,16 @@ class ResentFeedTest {
         assertThat(SupervisedCluster.insist(cluster.ask(NODE), request.getBytes(UTF_8)))
             .isEqualTo(new Recorded(request.lines().count(), null));
       }
-      byte[] named = live.replace("}", ",\"after_seq\":1}").getBytes(UTF_8);
+      byte[] named = after(live, 1).getBytes(UTF_8);
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), named).refusal()).isNotNull();
       cluster.record(NODE, restated("idle", 1, lost));
       for (String bare : List.of(kept, live)) {
-        assertThat(SupervisedCluster.insist(cluster.ask(NODE), bare.getBytes(UTF_8)).refusal())
+        assertThat(
+                SupervisedCluster.insist(cluster.ask(NODE), after(bare, 1).getBytes(UTF_8))
+                    .refusal())
             .isNotNull();
       }
-      cluster.record(NODE, restated("idle", 2, lost + 1) + live);
+      cluster.record(NODE, restated("idle", 2, lost + 1) + after(live, 2));
     }
   }
 
@@ -204,7 +210,7 @@ class ResentFeedTest {
     new Restore(backup, (_, _) -> {}).into(second, second.names());
     try (SupervisedCluster cluster = new SupervisedCluster(second)) {
       cluster.record(NODE, restated("repo", 1, lost));
-      byte[] kept = progress("repo", lost + 2).getBytes(UTF_8);
+      byte[] kept = progress("repo", lost + 2, 1).getBytes(UTF_8);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), kept).refusal()).isNotNull();
     }
@@ -217,9 +223,13 @@ class ResentFeedTest {
       long lost = cluster.store(NODE).origin().orElseThrow().takenAt();
       String record = restated("new", 1, lost + 1);
 
-      cluster.record(NODE, progress("new", lost) + record);
-      cluster.record(NODE, record + restarted(progress("new", lost + 2)));
+      cluster.record(NODE, progress("new", lost, 0) + record);
+      cluster.record(NODE, record + restarted(progress("new", lost + 2, 0)));
     }
+  }
+
+  private static String after(String line, long seq) {
+    return line.replace("\"after_seq\":0", "\"after_seq\":" + seq);
   }
 
   private static String restarted(String line) {
@@ -234,12 +244,12 @@ class ResentFeedTest {
     new SupervisedCluster(target).close();
     long afterwards = Times.of(Instant.now());
     try (SupervisedCluster cluster = new SupervisedCluster(target)) {
-      cluster.record(NODE, restated("repo", 1, meanwhile) + progress("repo", meanwhile));
-      byte[] live = progress("repo", Times.of(Instant.now())).getBytes(UTF_8);
+      cluster.record(NODE, restated("repo", 1, meanwhile) + progress("repo", meanwhile, 1));
+      byte[] live = progress("repo", Times.of(Instant.now()), 1).getBytes(UTF_8);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), live).refusal()).isNotNull();
       cluster.record(NODE, restated("repo", 2, afterwards));
-      assertThat(SupervisedCluster.insist(cluster.ask(NODE), live).refusal()).isNull();
+      cluster.record(NODE, progress("repo", Times.of(Instant.now()), 2));
     }
   }
 
@@ -251,16 +261,16 @@ class ResentFeedTest {
 
   /** C1006. Until then, it could be a lost one that is half sent again. */
   @Test
-  void aStreamThatTheBackupLacksTakesBareProgressOnceItHasARecordSinceTheRestore()
+  void aStreamThatTheBackupLacksTakesProgressAloneOnceItHasARecordSinceTheRestore()
       throws Exception {
     try (SupervisedCluster cluster = afterTheFirstRequest()) {
       cluster.record(NODE, recordAlone("repo", 1));
-      byte[] early = progress("repo", Times.of(Instant.now())).getBytes(UTF_8);
+      byte[] early = progress("repo", Times.of(Instant.now()), 1).getBytes(UTF_8);
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), early).refusal()).isNotNull();
 
       lines.time = Times.of(Instant.now());
       cluster.record(NODE, recordAlone("repo", 2));
-      byte[] later = progress("repo", lines.time).getBytes(UTF_8);
+      byte[] later = progress("repo", lines.time, 2).getBytes(UTF_8);
 
       assertThat(SupervisedCluster.insist(cluster.ask(NODE), later).refusal()).isNull();
     }
@@ -297,11 +307,7 @@ class ResentFeedTest {
     return note(device, number).lines().findFirst().orElseThrow() + "\n";
   }
 
-  private static String progress(long time) {
-    return progress("app", time);
-  }
-
-  private static String progress(String device, long time) {
-    return Json.write(RecordJson.toJson(new RecordJson.Progress(device, 1, time))) + "\n";
+  private static String progress(String device, long time, long afterSeq) {
+    return Json.write(RecordJson.toJson(new RecordJson.Progress(device, 1, time), afterSeq)) + "\n";
   }
 }

@@ -74,12 +74,18 @@ class RollingUpgradeTest {
 
       checkAllIsSaved("old", writers.getFirst());
       checkAllIsSaved("new", writers.getLast());
+      assertThat(log()).content().doesNotContain("\tat ");
       if (!Files.readString(label).equals(oldFormat)) {
         checkTheEarlierReleaseRefusesAndChangesNothing(folder.names().getFirst());
       }
     } finally {
       processes.forEach(process -> process.destroyForcibly().onExit().join());
+      System.err.print(Files.readString(log()));
     }
+  }
+
+  private Path log() {
+    return directory.resolve("processes.log");
   }
 
   private void checkTheEarlierReleaseRefusesAndChangesNothing(String node) throws Exception {
@@ -164,7 +170,7 @@ class RollingUpgradeTest {
     ProcessBuilder command =
         ChildJvm.command(List.of("-Xmx1g", main.getName(), path, name))
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
+            .redirectError(ProcessBuilder.Redirect.appendTo(log().toFile()));
     command.environment().put("CLASSPATH", classPath);
     processes.add(command.start());
     return processes.getLast();

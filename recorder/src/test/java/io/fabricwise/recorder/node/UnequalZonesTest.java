@@ -9,7 +9,6 @@ import io.fabricwise.model.ClusterMap;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,9 +35,6 @@ class UnequalZonesTest {
 
       assertThat(cluster.streams(name).map().shards())
           .allMatch(shard -> shard.nodes().contains(name));
-      // Without this, the small zones could not restart while the large one is down.
-      SupervisedCluster.eventually()
-          .until(() -> Files.exists(folder.dataDir(name).resolve("BY_SHARDS")));
     }
   }
 }

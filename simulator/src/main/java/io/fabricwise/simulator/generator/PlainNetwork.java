@@ -1,6 +1,7 @@
 package io.fabricwise.simulator.generator;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class PlainNetwork implements Network {
   private static final Set<String> FORWARDING =
       Set.of("acl", "attached", "link", "member", "port_down", "rejected", "rewrite", "route");
+
+  /** A full table moves no packet, but decides what becomes of the next route. */
+  private static final Set<String> COPIED = Sets.union(FORWARDING, Set.of("table_full"));
 
   private final Fabric fabric;
   private final Map<String, Device> devices = new HashMap<>();
@@ -162,7 +166,7 @@ final class PlainNetwork implements Network {
 
     private Tables copy() {
       if (copy == null) {
-        copy = new Tables(on, Maps.toMap(FORWARDING, each -> List.copyOf(table(each).values())));
+        copy = new Tables(on, Maps.toMap(COPIED, each -> List.copyOf(table(each).values())));
       }
       return copy;
     }
@@ -179,6 +183,8 @@ final class PlainNetwork implements Network {
               : table.remove(tuple.key()) != null;
       if (differs && FORWARDING.contains(tuple.relation()) && fabric.has(name)) {
         changed(tuple.key(), origin);
+      } else if (differs && COPIED.contains(tuple.relation())) {
+        copy = null;
       }
       origins.add(origin);
       return new RecordId(name, 1, origins.size());

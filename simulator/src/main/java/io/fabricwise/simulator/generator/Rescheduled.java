@@ -230,6 +230,7 @@ final class Rescheduled {
     states.put(rerun.states().firstKey(), rerun.states().firstEntry().getValue());
     Map<String, Tables> switches = new HashMap<>(states.firstEntry().getValue().walk().switches());
     Map<Place, Integer> newest = new HashMap<>();
+    var refusals = new RepeatedRefusals(actual, rerun);
     timetable.forEach(
         (at, due) -> {
           List<Write> made = new ArrayList<>();
@@ -237,9 +238,11 @@ final class Rescheduled {
             Write write = writes.get(index);
             // An entry never goes back to a version that has been replaced.
             if (newest.merge(Place.of(write), index, Math::max) == index) {
-              switches.compute(
-                  write.arrival().device(), (_, tables) -> requireNonNull(tables).after(write));
-              made.add(write);
+              String device = write.arrival().device();
+              for (Write each : refusals.inPlaceOf(write, requireNonNull(switches.get(device)))) {
+                switches.compute(device, (_, tables) -> requireNonNull(tables).after(each));
+                made.add(each);
+              }
             }
           }
           if (!made.isEmpty()) {

@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Spoils a right answer in one place at a time, to see the judge notice. */
 class JudgeTest {
@@ -80,19 +79,19 @@ class JudgeTest {
     assertThat(ruling.reason()).startsWith("loss: began at 1, not 3");
   }
 
-  /** The judge lets this share pass. */
+  /** The other outage ends at second 5, and the counter is this one's alone from second 6. */
   @Test
-  @ExpectedToFail(value = "W1321", withExceptions = AssertionError.class)
-  void aShareIsCountedFromItsOwnBeginningThoughAnotherOutageEndedSince() throws IOException {
+  void aShareIsATrueCountOfTheStretchInWhichItHadItsCounterAlone() throws IOException {
     var run = new VirtualRun(HALVES_IN_TURN);
     run.playUntil(12);
 
     Loss loss = GeneratorTest.why(run.history(), run.question(0, 1, new Span(0, 12))).loss();
 
     double least = loss.shareBounds() == null ? loss.share() : loss.shareBounds().least();
+    assertThat(loss.evidence()).isEqualTo(Loss.Evidence.OBSERVED);
     assertThat(
             new CountedShares(run.happenings(), 0, 1)
-                .between(new Span(3, 4), new Span(10, 12), drop -> drop.dstHost() >= 128))
+                .between(new Span(5, 6), new Span(10, 12), drop -> drop.dstHost() >= 128))
         .anyMatch(count -> count.isWithin(least, loss.share()));
   }
 

@@ -87,6 +87,33 @@ class OracleTest {
   }
 
   @Test
+  void aDeadMemberIsNoTransientIfReroutingWouldLeaveNoRoute() {
+    Oracle oracle = Generated.of(24).timed().oracle();
+
+    assertThat(at(oracle, 4.3685).needed()).containsExactly("c1", "c6");
+    assertThat(at(oracle, 4.3685).summary()).contains("dead_next_hop of 1 at [agg-1-1]");
+  }
+
+  @Test
+  void aDeadMemberThatOnlyARollbackRemovesIsNoTransient() {
+    Oracle oracle =
+        oracle(
+            0.5,
+            "{id: bug, at: 1, until: 12, kind: app_deploy, app: topology, version: '1.1', bug: {type: keeps_dead_member, devices: tor-0, rule: rule_1}}",
+            CUT.replace("at: 10", "at: 10, until: 30"));
+
+    assertThat(at(oracle, 12).causes()).containsExactlyInAnyOrder("bug", "cut");
+  }
+
+  @Test
+  void aLineThatOnlyReordersTheWritesToAFullTableIsNoCause() {
+    Oracle oracle = Generated.of(27070019).timed().oracle();
+
+    assertThat(at(oracle, 42.1895).causes()).containsExactly("c6");
+    assertThat(at(oracle, 67).causes()).containsExactlyInAnyOrder("c1", "c6");
+  }
+
+  @Test
   void aLateFailureDoesNotExcuseTheLossBeforeIt() {
     Oracle oracle = oracle(0, discard("agg-0-0", "at: 9, until: 10.01"), CUT);
 

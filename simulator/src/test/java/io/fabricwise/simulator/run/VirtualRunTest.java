@@ -13,6 +13,7 @@ import io.fabricwise.simulator.run.check.Proofs;
 import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.simulator.scenario.Span;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +45,36 @@ class VirtualRunTest {
   void everyQuestionOfAFileIsAnsweredRightly() throws IOException {
     assertAllRight(
         ScenarioReader.read(Path.of(System.getProperty("scenario", "../scenarios/small.yaml"))));
+  }
+
+  /** These seeds lose 0.42 and 0.57 in the two seconds between the rollout and the window's end. */
+  @ParameterizedTest
+  @ValueSource(ints = {36, 23})
+  void aShareThatLateCountsLeaveFewSecondsForIsThePairsOwnCount(int seed) throws IOException {
+    Scenario scenario =
+        ScenarioReader.parse(
+            "late counts",
+            """
+            seed: %d
+            duration_s: 10
+            fabric: {pod_groups: [{pods: 2, tors_per_pod: 2, planes: [0, 1, 2, 3]}], spines_per_plane: 1,
+                     propagation_ms: {app: [5, 50], switch: [10, 400]}}
+            traffic: {packets_per_s: 0, active_pairs: 0, asked_pair_pps: 20000}
+            incidents:
+            - changes:
+              - {id: sink, at: 1, rollout_s: 4, kind: config, file: mitigation.conf, line: 20417,
+                 stmt: {type: route, devices: agg-0-*, dst: 'rack:3/hi', via: discard}}
+              questions:
+              - {at: 10, src: 0, dst: 3, about: [0, 10], truth: {verdict: cause, loss: 0.5, causes: [sink]}}
+            """
+                .formatted(seed));
+    var run = new VirtualRun(scenario);
+    Question pulledBack = run.question(0, 3, new Span(0, 8));
+
+    Asked asked = run.play((history, _) -> new Diagnoser().why(history, pulledBack)).getFirst();
+
+    assertThat(Math.abs(asked.answer().at("/loss/share").asDouble() - 0.5)).isGreaterThan(0.07);
+    assertThat(asked.score().right()).as(asked::describe).isTrue();
   }
 
   @Test

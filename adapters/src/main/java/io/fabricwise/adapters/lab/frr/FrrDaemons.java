@@ -70,8 +70,7 @@ public final class FrrDaemons {
 
   /** From FRR 9 on, zebra and staticd take their configuration from mgmtd. */
   private static List<String> installed() {
-    List<String> daemons =
-        new ArrayList<>(List.of("zebra -M dplane_fpm_nl", "staticd", "bgpd -M bmp"));
+    List<String> daemons = new ArrayList<>(List.of("zebra", "staticd", "bgpd -M bmp"));
     if (isRecent()) {
       daemons.addFirst("mgmtd");
     }

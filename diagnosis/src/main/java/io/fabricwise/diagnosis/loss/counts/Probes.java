@@ -125,7 +125,8 @@ public record Probes(
           List<HeaderSpace> met = headers.stream().filter(branch.headers()::overlaps).toList();
           if (met.size() == headers.size()
               && branch.headers().equals(leak.path().flow().headers())) {
-            double share = Math.min(1, share(taking));
+            // A host sends all its probes to one gateway, though its rack may have two.
+            double share = Math.min(1, leak.path().mostLostAt(leak.site(), phase));
             double luck =
                 someArrived ? DEVIATIONS * Math.sqrt(share * (1 - share) / headers.size()) : 0;
             most = Math.max(most, share + Math.max(UNEVEN, luck));
@@ -138,10 +139,6 @@ public record Probes(
     }
     double part = exposed.stream().mapToDouble(this::shareOf).sum();
     return new Exposure(Math.min(1, part + (1 - part) * ofAll), !exposed.isEmpty());
-  }
-
-  private static double share(List<Branch> branches) {
-    return branches.stream().mapToDouble(Branch::share).sum();
   }
 
   /** The sources take turns, and each spreads its probes over the addresses of its family. */

@@ -136,9 +136,13 @@ final class Shortfall {
         : interval.drops.stream()
             .filter(
                 drop ->
-                    !Iterables.any(
-                        byCounter.get(drop.counter()), leak -> leak.covers(interval.from)))
+                    !Iterables.any(byCounter.get(drop.counter()), leak -> wasOpen(leak, interval)))
             .toList();
+  }
+
+  /** A long interval may begin before the tables are traced. Their first state stands for that. */
+  private static boolean wasOpen(Leak leak, Interval interval) {
+    return leak.from() < interval.to && leak.covers(Math.max(interval.from, leak.path().since()));
   }
 
   /** Whether its switch had an entry that is not understood, but only outside the window. */

@@ -50,6 +50,7 @@ final class Suspects {
     Comparator<Stretch> order = Comparator.comparingLong(Stretch::from);
     Map<Stretch, HeaderSet> suspects = new HashMap<>();
     Silences silences = new Silences();
+    QuietHeaders quiet = new QuietHeaders(ledger);
     long seen = Long.MIN_VALUE;
     for (Stretch stretch :
         ledger.stretches().stream().sorted(order.thenComparingLong(each -> each.drops)).toList()) {
@@ -61,17 +62,20 @@ final class Suspects {
       seen = stretch.from();
       if (stretch.drops == 0) {
         ledger.exposures(stretch).forEach(silences::add);
+        quiet.addSilent(stretch);
         continue;
       }
       // A few stray packets may all fall on one side of an edge, though they come at any time.
       double sent = Interval.sent(stretch.intervals);
-      HeaderSet left =
-          stretch.headers.minus(
-              silences.silent(
-                  passed -> Math.pow(sent / (sent + passed), (double) stretch.drops) < CHANCE));
+      HeaderSet silent =
+          silences.silent(
+              passed -> Math.pow(sent / (sent + passed), (double) stretch.drops) < CHANCE);
+      HeaderSet left = stretch.headers.minus(silent.intersection(quiet.upTo(stretch)));
       // If all were silent, any of them may have come into use.
-      suspects.put(stretch, left.isEmpty() ? stretch.headers : left);
-      silences.end(left.isEmpty() ? stretch.headers : left);
+      HeaderSet blamed = left.isEmpty() ? stretch.headers : left;
+      suspects.put(stretch, blamed);
+      silences.end(blamed);
+      quiet.addDropping(stretch, blamed);
     }
     return suspects;
   }
@@ -81,8 +85,9 @@ final class Suspects {
     for (Stretch later : ledger.stretches()) {
       List<Interval> after = ledger.steady(later);
       Stretch earlier = after.isEmpty() ? null : latest.put(later.counter, later);
-      if (earlier != null) {
-        List<Interval> before = Lists.reverse(ledger.steady(earlier));
+      List<Interval> before = earlier == null ? List.of() : Lists.reverse(ledger.steady(earlier));
+      // Other hosts may be sending after a pause.
+      if (earlier != null && ledger.resumedBy(after.getFirst().from) <= before.getFirst().from) {
         addStep(earlier, before, later, after);
         addStep(later, after, earlier, before);
       }

@@ -12,6 +12,7 @@ import io.fabricwise.model.history.Forgotten;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,7 +36,7 @@ final class BodyLines {
 
     record Entry(StateRecord record, byte[] bytes) implements Line {}
 
-    record Mark(RecordJson.Progress progress, boolean withoutCounts, long afterSeq)
+    record Mark(RecordJson.Progress progress, boolean withoutCounts, OptionalLong afterSeq)
         implements Line {}
 
     record Absent(Expired run) implements Line {}

@@ -36,8 +36,7 @@ public final class ExportCursor {
     long since = cursor.group(1) == null ? history.now() : Long.parseLong(cursor.group(1));
     ExportPage page = Exporter.page(history, first, namesExpired, Times.instant(since));
     RecordId next = page.next();
-    // The next page may be asked of a node that would refuse the time.
-    if (next != null && !history.mayHaveOlderNodes()) {
+    if (next != null) {
       String dated = device + "@" + Times.of(requireNonNull(page.began()));
       next = new RecordId(dated, next.incarnation(), next.seq());
     }

@@ -157,7 +157,7 @@ public final class Exporter {
         && (namesExpired || !expired)
         && life.began() < Math.min(next, life.completeThrough())) {
       lines.add(
-          RecordJson.toJson(new RecordJson.Progress(device, life.incarnation(), life.began())));
+          RecordJson.toJson(new RecordJson.Progress(device, life.incarnation(), life.began()), 0));
     }
   }
 
@@ -170,7 +170,8 @@ public final class Exporter {
     }
     ObjectNode line =
         RecordJson.toJson(
-            new RecordJson.Progress(device, life.incarnation(), life.completeThrough()));
+            new RecordJson.Progress(device, life.incarnation(), life.completeThrough()),
+            life.lastSeq());
     if (UnexportedCounts.include(counts, life.incarnation())) {
       UnexportedCounts.nameIn(line);
     }
@@ -192,7 +193,7 @@ public final class Exporter {
     }
     history.lostBefore(device, first).stream()
         .findFirst()
-        .ifPresent(gap -> addGapBefore(device, first, gap));
+        .ifPresent(gap -> addGapBefore(device, first, gap, 0));
   }
 
   /** The same ends a retirement, which would otherwise excuse what a restore has lost. */
@@ -204,15 +205,17 @@ public final class Exporter {
       if (!retirement.coverage().reachable()) {
         lacking = Reason.UNREACHABLE;
       } else if (!retirement.items().isEmpty()) {
-        addGapBefore(device, next, gap);
+        addGapBefore(
+            device, next, gap, one.incarnation() == next.incarnation() - 1 ? one.lastSeq() : 0);
       }
     }
   }
 
-  private void addGapBefore(String device, Coverage.Life life, Coverage.Hole gap) {
+  private void addGapBefore(String device, Coverage.Life life, Coverage.Hole gap, long afterSeq) {
     lines.add(
         RecordJson.toJson(
-            new RecordJson.Progress(device, life.incarnation() - 1, Math.max(1, gap.from() - 1))));
+            new RecordJson.Progress(device, life.incarnation() - 1, Math.max(1, gap.from() - 1)),
+            afterSeq));
   }
 
   private boolean mayHideARemoval(List<Lookup<StateRecord>> some) {

@@ -8,6 +8,7 @@ import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.wire.Batch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -15,19 +16,15 @@ import java.util.stream.LongStream;
 /** Consecutive JSON lines of one stream, on their way to becoming a batch. */
 final class LineBatch {
   private final StreamId stream;
-  private final boolean followsAGuess;
   private long firstSeq;
   private final List<ByteString> entries = new ArrayList<>();
   private final List<Long> entryLines = new ArrayList<>();
   private final List<Mark> marks = new ArrayList<>();
-  private long firstTime;
   private int linesWithEntries;
-  private boolean passedTrial;
 
   private record Mark(long line, long time) {}
 
-  LineBatch(StreamId stream, long firstSeq, boolean followsAGuess) {
-    this.followsAGuess = followsAGuess;
+  LineBatch(StreamId stream, long firstSeq) {
     this.stream = stream;
     this.firstSeq = firstSeq;
   }
@@ -41,20 +38,19 @@ final class LineBatch {
   }
 
   /**
-   * A batch of progress lines alone follows whatever is recorded, wherever that turns out to end.
+   * Takes out a progress line that may begin the stream. A new stream begins at its first batch's
+   * first record, or else at that batch's mark, so such a line must go ahead by itself.
    */
-  void followOn(long nextSeq) {
-    firstSeq = entries.isEmpty() ? nextSeq : firstSeq;
-    passedTrial = false;
-  }
-
-  /** Whether its marks rest on a guess that two replicas have yet to agree with. */
-  boolean needsTrial() {
-    return followsAGuess && hasOnlyMarks() && !passedTrial;
-  }
-
-  void notePassedTrial() {
-    passedTrial = true;
+  Optional<LineBatch> splitOffOpening() {
+    if (!opensStream()
+        || lines() < 2
+        || marks.isEmpty()
+        || marks.getFirst().line() != firstLine()) {
+      return Optional.empty();
+    }
+    LineBatch opening = new LineBatch(stream, firstSeq);
+    opening.marks.add(marks.removeFirst());
+    return Optional.of(opening);
   }
 
   boolean opensStream() {
@@ -83,8 +79,7 @@ final class LineBatch {
     return record.id().seq() == nextSeq() && record.time() > completeThrough();
   }
 
-  void add(long line, long time, byte[] entry) {
-    firstTime = lines() == 0 ? time : firstTime;
+  void add(long line, byte[] entry) {
     entries.add(UnsafeByteOperations.unsafeWrap(entry));
     // One line may stand for many expired records.
     linesWithEntries += entryLines.isEmpty() || entryLines.getLast() != line ? 1 : 0;
@@ -92,7 +87,6 @@ final class LineBatch {
   }
 
   void mark(long line, long time) {
-    firstTime = lines() == 0 ? time : firstTime;
     marks.add(new Mark(line, Math.max(time, completeThrough())));
   }
 
@@ -143,16 +137,13 @@ final class LineBatch {
     return had - linesWithEntries;
   }
 
-  /** Only a stream that opens with a progress line needs to be told when it began. */
-  Batch toBatch(boolean streamIsNew) {
+  Batch toBatch() {
     return Batch.newBuilder()
         .setDevice(stream.device())
         .setIncarnation(stream.incarnation())
         .setFirstSeq(firstSeq)
         .addAllEntries(entries)
-        .setCompleteThrough(needsTrial() ? 0 : completeThrough())
-        .setTrialMark(needsTrial() ? completeThrough() : 0)
-        .setBegan(streamIsNew ? firstTime : 0)
+        .setCompleteThrough(completeThrough())
         .build();
   }
 }

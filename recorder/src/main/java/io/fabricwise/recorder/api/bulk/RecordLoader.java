@@ -2,10 +2,10 @@ package io.fabricwise.recorder.api.bulk;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.function.Predicate.not;
 
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.Expired;
+import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -30,7 +30,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -57,22 +56,20 @@ public final class RecordLoader {
   private final RestoreGuard guard;
   private final FreedIncarnations freed;
   private final Map<String, LineBatch> byDevice = new LinkedHashMap<>();
-  private final Map<StreamId, Long> nextSeqs = new HashMap<>();
-  private final Set<StreamId> openedByProgress = new HashSet<>();
 
-  /** The streams whose end was read from replicas that may be behind. */
-  private final Set<StreamId> guessed = new HashSet<>();
-
-  /** Those whose end could not be checked with the peers when the guess was refused. */
-  private final Set<StreamId> stillGuessed = new HashSet<>();
-
-  /** The streams of which a line has given a seq. */
-  private final Set<StreamId> numbered = new HashSet<>();
+  /** The seq of each stream's latest record in this request. */
+  private final Map<StreamId, Long> lastSeqs = new HashMap<>();
 
   /** Where each stream is known to be complete, for the lines that stand for expired records. */
   private final Map<StreamId, Mark> marks = new HashMap<>();
 
   private final Set<StreamId> marksRead = new HashSet<>();
+
+  /** When each first record in this request was written. An earlier line opens its stream. */
+  private final Map<StreamId, Long> firstTimes = new HashMap<>();
+
+  /** A progress line that ended the last slice, and may open a stream of the next. */
+  private List<Line> held = List.of();
 
   private long lines;
   private int bytes;
@@ -93,14 +90,24 @@ public final class RecordLoader {
           0, new Recorded.Refusal(1, "this node has yet to hear from its cluster", false));
     }
     RecordLoader loader = new RecordLoader(streams, history, resent);
-    var _ = BodyLines.slicesOf(body, grant).allMatch(loader::addAll);
+    var _ =
+        BodyLines.slicesOf(body, grant).allMatch(loader::addSlice) && loader.addAll(loader.held);
     loader.flush();
     loader.guard.savedBefore(loader.refusal == null ? Long.MAX_VALUE : loader.refusal.line());
     return new Recorded(loader.acknowledged, loader.refusal);
   }
 
+  private boolean addSlice(List<Line> slice) {
+    List<Line> all = Stream.concat(held.stream(), slice.stream()).toList();
+    boolean mayOpen =
+        !all.isEmpty() && all.getLast() instanceof Line.Mark mark && mark.afterSeq().isEmpty();
+    int end = all.size() - (mayOpen ? 1 : 0);
+    held = all.subList(end, all.size());
+    return addAll(all.subList(0, end));
+  }
+
   private boolean addAll(List<Line> slice) {
-    guessEnds(slice);
+    slice.forEach(this::announce);
     readMarks(slice);
     return slice.stream().allMatch(this::add);
   }
@@ -117,7 +124,6 @@ public final class RecordLoader {
           when !passes(guard.check(run.records().getLast(), number), number) -> {}
       case Line.Absent(Expired run) -> {
         List<StateRecord> records = run.records();
-        numbered.add(run.first().stream());
         LineBatch batch =
             batch(run.first().stream(), run.first().seq(), open -> open.takes(records.getFirst()));
         // After the first they differ only in their ids, which are not stored.
@@ -126,42 +132,49 @@ public final class RecordLoader {
         List<StateRecord> marked = run.recordsAfter(mark.time());
         byte[] afterMark = RecordCodec.encode(marked.getLast());
         StateRecord opening = (run.first().seq() > mark.seq() ? marked : records).getFirst();
-        batch.add(number, run.time(), RecordCodec.encode(opening));
+        batch.add(number, RecordCodec.encode(opening));
         records.stream()
             .skip(1)
-            .forEach(
-                each ->
-                    batch.add(
-                        number, run.time(), each.id().seq() > mark.seq() ? afterMark : entry));
-        nextSeqs.put(batch.stream(), batch.nextSeq());
+            .forEach(each -> batch.add(number, each.id().seq() > mark.seq() ? afterMark : entry));
+        lastSeqs.put(batch.stream(), batch.nextSeq() - 1);
         bytes += afterMark.length * records.size();
       }
       case Line.Entry(StateRecord record, byte[] entry) -> {
-        numbered.add(record.id().stream());
         LineBatch batch =
             batch(record.id().stream(), record.id().seq(), open -> open.takes(record));
-        batch.add(number, record.time(), entry);
-        nextSeqs.put(batch.stream(), batch.nextSeq());
+        batch.add(number, entry);
+        lastSeqs.put(batch.stream(), batch.nextSeq() - 1);
         bytes += entry.length + record.device().length();
       }
-      case Line.Mark mark -> {
-        RecordJson.Progress progress = mark.progress();
-        long afterSeq = mark.afterSeq();
-        StreamId stream = streamOf(progress);
-        RestoreGuard.Verdict verdict = guard.check(stream, mark, number);
-        if (verdict == RestoreGuard.Verdict.LEFT_OUT) {
-          acknowledged++;
-        } else if (passes(verdict, number)
-            && (!mark.withoutCounts() || recordsUnexportedCounts(progress, number))) {
-          long nextSeq = nextSeqs.merge(stream, afterSeq + 1, Math::max);
-          batch(stream, nextSeq, open -> open.nextSeq() > afterSeq).mark(number, progress.time());
-          if (numbered.contains(stream)) {
-            noteMark(stream, new Mark(nextSeq - 1, progress.time()));
-          }
-        }
-      }
+      case Line.Mark mark -> add(mark, number);
     }
     return refusal == null;
+  }
+
+  /** Only the writer knows where its stream ends: the cluster may have lost the last records. */
+  private void add(Line.Mark mark, long number) {
+    RecordJson.Progress progress = mark.progress();
+    StreamId stream = new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
+    if (mark.afterSeq().isEmpty()
+        && !lastSeqs.containsKey(stream)
+        && progress.time() >= firstTimes.getOrDefault(stream, Long.MIN_VALUE)) {
+      refuse(
+          number,
+          "this progress line follows no record of %s/%d: add \"after_seq\" with the seq of that incarnation's last record, or 0 if it has none"
+              .formatted(stream.device(), stream.incarnation()),
+          true);
+      return;
+    }
+    long afterSeq = mark.afterSeq().orElseGet(() -> lastSeqs.getOrDefault(stream, 0L));
+    RestoreGuard.Verdict verdict = guard.check(stream, mark, number);
+    if (verdict == RestoreGuard.Verdict.LEFT_OUT) {
+      acknowledged++;
+    } else if (passes(verdict, number)
+        && (!mark.withoutCounts() || recordsUnexportedCounts(progress, number))) {
+      batch(stream, afterSeq + 1, open -> open.nextSeq() == afterSeq + 1)
+          .mark(number, progress.time());
+      noteMark(stream, new Mark(afterSeq, progress.time()));
+    }
   }
 
   private boolean recordsUnexportedCounts(RecordJson.Progress progress, long line) {
@@ -180,34 +193,19 @@ public final class RecordLoader {
     return verdict == RestoreGuard.Verdict.PASSES;
   }
 
-  private static StreamId streamOf(RecordJson.Progress progress) {
-    return new StreamId(progress.device(), progress.incarnation(), StreamKind.STATE);
+  private void announce(Line line) {
+    if (line instanceof Line.Entry(StateRecord record, byte[] _)) {
+      announce(record.id(), record.time());
+    } else if (line instanceof Line.Absent(Expired run)) {
+      announce(run.first(), Long.MAX_VALUE);
+    }
   }
 
-  /**
-   * A progress line with no record before it in this request follows whatever is recorded. A guess
-   * at that is tried first: one of any two voters has each acknowledged record, or knows that it
-   * may be lost, and objects to a mark that passes it.
-   */
-  private void guessEnds(List<Line> slice) {
-    Set<StreamId> seen = new HashSet<>();
-    List<StreamId> unknown = new ArrayList<>();
-    for (Line line : slice) {
-      if (line instanceof Line.Entry(StateRecord record, byte[] _)) {
-        seen.add(record.id().stream());
-        guard.expect(record.id(), record.time());
-      } else if (line instanceof Line.Absent(Expired run)) {
-        seen.add(run.first().stream());
-        guard.expect(run.first(), Long.MAX_VALUE);
-      } else if (line instanceof Line.Mark(RecordJson.Progress progress, boolean _, long _)
-          && !nextSeqs.containsKey(streamOf(progress))
-          && seen.add(streamOf(progress))) {
-        unknown.add(streamOf(progress));
-      }
+  private void announce(RecordId id, long time) {
+    guard.expect(id, time);
+    if (id.seq() == 1) {
+      firstTimes.put(id.stream(), time);
     }
-    guessed.addAll(unknown);
-    Map<String, Coverage> ends = endsOf(unknown);
-    unknown.forEach(stream -> noteEnd(stream, requireNonNull(ends.get(stream.device()))));
   }
 
   /**
@@ -249,29 +247,27 @@ public final class RecordLoader {
     return ClusterHistory.coverageOf(stream.device(), 0).during(history.now(), Long.MAX_VALUE);
   }
 
-  private void noteEnd(StreamId stream, Coverage coverage) {
-    Optional<Coverage.Life> life = RestoreGuard.lifeOf(stream, coverage);
-    var _ = life.isEmpty() ? openedByProgress.add(stream) : openedByProgress.remove(stream);
-    nextSeqs.merge(stream, life.map(Coverage.Life::lastSeq).orElse(0L) + 1, Math::max);
-  }
-
   private LineBatch batch(StreamId stream, long firstSeq, Predicate<LineBatch> fits) {
     LineBatch open = byDevice.get(stream.device());
     if (bytes >= FRAME_BYTES
         || (open != null && !(open.stream().equals(stream) && fits.test(open)))) {
       flush();
     }
-    return byDevice.computeIfAbsent(
-        stream.device(), _ -> new LineBatch(stream, firstSeq, !numbered.contains(stream)));
+    return byDevice.computeIfAbsent(stream.device(), _ -> new LineBatch(stream, firstSeq));
   }
 
   private void flush() {
     List<LineBatch> batches = List.copyOf(byDevice.values());
-    List<StreamId> begun = batches.stream().map(LineBatch::stream).toList();
     byDevice.clear();
     bytes = 0;
     // Any other batch would meet a hole.
     freed.lookUp(batches.stream().filter(LineBatch::opensStream).map(LineBatch::stream).toList());
+    save(batches.stream().flatMap(batch -> batch.splitOffOpening().stream()).toList());
+    save(batches);
+  }
+
+  private void save(List<LineBatch> all) {
+    List<LineBatch> batches = all;
     while (!batches.isEmpty()) {
       batches.forEach(this::checkIfFreed);
       if (refusal != null) {
@@ -287,20 +283,11 @@ public final class RecordLoader {
           (toSend.size() < FRAME_BATCHES ? toSend : later).add(batch);
         }
       }
-      List<LineBatch> onTrial = toSend.stream().filter(LineBatch::needsTrial).toList();
-      if (onTrial.isEmpty()) {
-        batches = send(toSend);
-        toSend.removeAll(Set.copyOf(batches));
-        acknowledged += toSend.stream().mapToLong(LineBatch::lines).sum();
-      } else {
-        Set<LineBatch> failed = Set.copyOf(send(onTrial));
-        onTrial.stream().filter(not(failed::contains)).forEach(LineBatch::notePassedTrial);
-        batches = toSend;
-      }
+      batches = send(toSend);
+      toSend.removeAll(Set.copyOf(batches));
+      acknowledged += toSend.stream().mapToLong(LineBatch::lines).sum();
       batches = Stream.concat(batches.stream(), later.stream()).toList();
     }
-    // Only the first batch of a stream may say when it began.
-    begun.forEach(openedByProgress::remove);
   }
 
   /** Refuses the lines of a freed stream that cannot be taken for ones that are sent again. */
@@ -333,27 +320,12 @@ public final class RecordLoader {
       return batches;
     }
     Frame.Builder frame = Frame.newBuilder().setVersion(RecordCodec.VERSION);
-    batches.forEach(
-        batch -> frame.addBatches(batch.toBatch(openedByProgress.contains(batch.stream()))));
+    batches.forEach(batch -> frame.addBatches(batch.toBatch()));
     FrameReply reply = await(streams.append(frame.build()));
     List<LineBatch> refused = new ArrayList<>();
-    Map<String, ClusterHistory.Extent> extents = extentsOfWrongGuesses(batches, reply);
     for (Refusal why : reply.getRefusalsList()) {
       LineBatch batch = batches.get(why.getBatch());
       refused.add(batch);
-      if (why.getWhy() == Refusal.Why.WHY_INVALID && guessed.remove(batch.stream())) {
-        ClusterHistory.Extent extent = requireNonNull(extents.get(batch.stream().device()));
-        // Time may have run out for the many, and still do for one.
-        if (!extent.certain() && extents.size() > 1) {
-          extent = history.extent(batch.stream().device());
-        }
-        if (!extent.certain()) {
-          stillGuessed.add(batch.stream());
-        }
-        noteEnd(batch.stream(), extent.coverage());
-        batch.followOn(requireNonNull(nextSeqs.get(batch.stream())));
-        continue;
-      }
       if (why.getWhy() == Refusal.Why.WHY_INVALID && passOverRepeats(batch, why.getNextSeq())) {
         continue;
       }
@@ -361,16 +333,7 @@ public final class RecordLoader {
         continue;
       }
       switch (why.getWhy()) {
-        case WHY_INVALID -> {
-          if (batch.hasOnlyMarks() && stillGuessed.contains(batch.stream())) {
-            refuse(
-                batch.firstLine(),
-                "too few replicas answer to tell where " + batch.stream().device() + " ends",
-                false);
-          } else {
-            refuse(batch.lineOf(why.getNextSeq()), why.getMessage(), true);
-          }
-        }
+        case WHY_INVALID -> refuse(batch.lineOf(why.getNextSeq()), why.getMessage(), true);
         case WHY_HOLE ->
             refuse(
                 batch.firstLine(),
@@ -386,19 +349,6 @@ public final class RecordLoader {
       }
     }
     return refused;
-  }
-
-  /** After two lost disks every guess of a frame may be refused, so they share one round. */
-  private Map<String, ClusterHistory.Extent> extentsOfWrongGuesses(
-      List<LineBatch> batches, FrameReply reply) {
-    List<String> devices =
-        reply.getRefusalsList().stream()
-            .filter(why -> why.getWhy() == Refusal.Why.WHY_INVALID)
-            .map(why -> batches.get(why.getBatch()).stream())
-            .filter(guessed::contains)
-            .map(StreamId::device)
-            .toList();
-    return devices.isEmpty() ? Map.of() : history.extents(devices);
   }
 
   /** Says whether that has dealt with the refusal of this seq. */

@@ -175,7 +175,7 @@ final class RestoreGuard {
 
   /** The voters check a seq that a line names, and no writer keeps a line of an export. */
   private static boolean isBare(Line.Mark mark) {
-    return mark.afterSeq() == 0 && !mark.withoutCounts();
+    return mark.afterSeq().orElse(0) == 0 && !mark.withoutCounts();
   }
 
   private boolean precedesRecord(StreamId stream, long time, long mostSeq) {

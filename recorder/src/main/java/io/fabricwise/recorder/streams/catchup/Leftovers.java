@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * Deletes the shards that have left this node. A map alone deletes nothing that is confirmed: a
  * device goes only once each node that the map names for it has shown at least what is here. So a
  * wrong map costs an error, and the records are there when it has been put right.
+ *
+ * <p>A longer stream cannot be compared by its head. So for a device that has been {@linkplain
+ * Splits split}, which is noted on the disk, only the same hash will do.
  */
 public final class Leftovers {
   private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
@@ -61,14 +65,18 @@ public final class Leftovers {
   private final Replica replica;
   private final Peers peers;
   private final Standing standing;
+  private final Splits splits;
   private final Map<Integer, Leftover> left = new TreeMap<>();
+  private Set<String> wereSplit;
   private long complainAt = Long.MIN_VALUE;
 
-  public Leftovers(Host host, Replica replica, Peers peers, Standing standing) {
+  public Leftovers(Host host, Replica replica, Peers peers, Standing standing, Splits splits) {
+    this.splits = splits;
     this.host = host;
     this.replica = replica;
     this.peers = peers;
     this.standing = standing;
+    wereSplit = host.store().splitDevices();
     followMap();
   }
 
@@ -88,6 +96,7 @@ public final class Leftovers {
 
   /** Asks about one shard at most, and about each ever less often. */
   public void tick() {
+    noteSplits();
     for (Map.Entry<Integer, Leftover> entry : left.entrySet()) {
       Leftover shard = entry.getValue();
       List<String> nodes = host.map().shards().get(entry.getKey()).nodes();
@@ -104,6 +113,25 @@ public final class Leftovers {
         return;
       }
     }
+  }
+
+  /** Only a node that keeps a device compares it again, and so can learn that a split is over. */
+  private void noteSplits() {
+    if (wereSplit.isEmpty() && splits.devices().isEmpty()) {
+      return;
+    }
+    Set<String> devices = new TreeSet<>(wereSplit);
+    devices.removeIf(device -> host.keeps(device) && hasCompared(device));
+    devices.addAll(splits.devices());
+    devices.removeIf(device -> replica.device(device) == null);
+    if (!devices.equals(wereSplit)) {
+      wereSplit = devices;
+      host.store().saveSplitDevices(devices);
+    }
+  }
+
+  private boolean hasCompared(String device) {
+    return standing.hasCaughtUp() && host.peersOf(device).stream().allMatch(peers::isUp);
   }
 
   public void onHeads(String from, Heads heads) {
@@ -133,7 +161,7 @@ public final class Leftovers {
         safeOn.remove(peer);
         complain(shard, peer, device);
       }
-      if (safeOn.containsAll(host.replicasOf(device))) {
+      if (safeOn.containsAll(host.replicasOf(device)) && !splits.devices().contains(device)) {
         replica.delete(device);
       }
     }
@@ -142,12 +170,16 @@ public final class Leftovers {
     }
   }
 
-  private static boolean covers(Head theirs, StreamLog own) {
+  private boolean covers(Head theirs, StreamLog own) {
     long length = own.confirmed().length();
     return theirs.getBegan() == own.began()
         && StreamEnd.confirmed(theirs).covers(StreamEnd.confirmed(own))
-        && (theirs.getConfirmedLength() > length
+        && ((theirs.getConfirmedLength() > length && !wasSplit(own.id()))
             || theirs.getConfirmedHash() == own.hashAt(length));
+  }
+
+  private boolean wasSplit(StreamId id) {
+    return id.kind() == StreamKind.STATE && wereSplit.contains(id.device());
   }
 
   /**

@@ -108,8 +108,8 @@ final class Skips {
   }
 
   /**
-   * Release 0.1.0 does not say when its expired counts end. Left to itself, the store would call
-   * all counts expired until it had enough of them to seal, and those for good.
+   * A store that release 0.1.0 wrote may not know when its expired counts end. Left to itself, the
+   * store would call all counts expired until it had enough of them to seal, and those for good.
    */
   private long latestEnd(Copy copy) {
     long now = clusterTime.getAsLong();

@@ -42,10 +42,8 @@ public final class Supplies {
   private final Replica replica;
   private final Standing standing;
   private final Term term;
-  private final Losses losses;
 
-  public Supplies(Host host, Replica replica, Standing standing, Term term, Losses losses) {
-    this.losses = losses;
+  public Supplies(Host host, Replica replica, Standing standing, Term term) {
     this.term = term;
     this.host = host;
     this.replica = replica;
@@ -71,7 +69,6 @@ public final class Supplies {
       heads.addTrust(standing.trust(shard));
       replica.logsOfShard(shard).forEach(log -> heads.addHeads(head(log)));
     }
-    losses.describe(survey.getShardsList(), survey.getCatchingUp(), heads);
     // A question waits for a survey of devices, so that must not queue behind copies.
     Link link = survey.getDevicesCount() > 0 ? Link.STATE : Link.REPAIR;
     host.network().send(from, link, PeerMessage.newBuilder().setHeads(heads).build());

@@ -61,7 +61,8 @@ public final class ClusterClock {
   private volatile long offset = UNSET;
   private long tickedAt;
   private long levelAt;
-  private volatile boolean mostAreAhead;
+  private volatile long wallLead;
+  private int wallLeaps;
 
   /**
    * This node's own wall clock at the last tick, as in a sample, and when that last leapt ahead.
@@ -105,7 +106,22 @@ public final class ClusterClock {
     long now = host.now();
     boolean hasJustLeapt =
         wall - now - ownWall > AGREEMENT || (confirmedAt < leaptAt && now < leaptAt + PATIENCE);
-    return mostAreAhead || (hasJustLeapt && wall - now() > AGREEMENT);
+    return wallLead > 0 || (hasJustLeapt && wall - now() > AGREEMENT);
+  }
+
+  /** How far most wall clocks are ahead of {@link #now}, or 0 if they agree with it. */
+  public long wallLead() {
+    return wallLead;
+  }
+
+  /** How often they have got ahead. */
+  public int wallLeaps() {
+    return wallLeaps;
+  }
+
+  /** The time by which to judge whether a frame is punctual, or 0 while that cannot be told. */
+  public long nowIfSure() {
+    return isInDoubt() ? 0 : now();
   }
 
   public void onPong(String peer, Pong pong) {
@@ -170,7 +186,9 @@ public final class ClusterClock {
     long limit = Math.min(elapsed, AGREEMENT) / SLEW_DIVISOR;
     offset = current + (now - levelAt >= PATIENCE ? error : Math.clamp(error, -limit, limit));
     compareWithMajority(now);
-    mostAreAhead = current + error - offset > AGREEMENT;
+    long lead = current + error - offset;
+    wallLeaps += lead > AGREEMENT && wallLead == 0 ? 1 : 0;
+    wallLead = lead > AGREEMENT ? lead : 0;
   }
 
   private long firstMedian(long[] sorted, long now) {

@@ -12,7 +12,6 @@ import io.fabricwise.wire.peer.DiskNote;
 import io.fabricwise.wire.peer.Pong;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +54,6 @@ public final class DiskWitness {
   private final Set<String> upAtACrash = new TreeSet<>();
   private boolean stopped;
   private volatile long stamp;
-  private final boolean wasEmptied;
   private boolean unanchored;
   private long time;
   private long roseAt;
@@ -73,7 +71,6 @@ public final class DiskWitness {
   private boolean news;
   private long term;
   private Map<String, Long> probation;
-  private Map<Integer, Long> losses;
   private volatile boolean wasRolledBack;
 
   public DiskWitness(Host host, Replica replica) {
@@ -100,7 +97,6 @@ public final class DiskWitness {
       if (!note.getStopped()) {
         host.peers().stream().filter(peer -> !absent.contains(peer)).forEach(upAtACrash::add);
       }
-      wasEmptied = generation == 0 && host.anchor().hasBeenSet() && host.store().origin().isEmpty();
       boolean keptUp =
           note.hasAnchoredGeneration()
               && anchoredGeneration >= Math.max(1, note.getAnchoredGeneration());
@@ -109,7 +105,6 @@ public final class DiskWitness {
       time = note.getClusterTime();
       term = note.getTerm();
       probation = note.getProbationMap();
-      losses = note.getLostBeforeMap();
       peerGenerations.putAll(note.getPeerGenerationsMap());
     } catch (IOException e) {
       throw new UncheckedIOException("the disk's note is damaged", e);
@@ -133,11 +128,6 @@ public final class DiskWitness {
     changed = true;
   }
 
-  /** Whether the machine knows this empty disk to replace one, which is yet to be made up for. */
-  public boolean isEmptied() {
-    return wasEmptied && generation == 0;
-  }
-
   public long generation() {
     return syncedGeneration;
   }
@@ -158,15 +148,6 @@ public final class DiskWitness {
 
   private boolean isRemembered() {
     return highestRemembered > 0 || host.map().members().size() == 1;
-  }
-
-  /** The highest generation that each peer has announced. */
-  public Map<String, Long> rememberedOfPeers() {
-    return Collections.unmodifiableMap(peerGenerations);
-  }
-
-  public long rememberedByPeers() {
-    return highestRemembered;
   }
 
   /** A peer remembers a later state of this disk, and the node has not yet made up for it. */
@@ -391,15 +372,6 @@ public final class DiskWitness {
     writeNote();
   }
 
-  public Map<Integer, Long> savedLosses() {
-    return losses;
-  }
-
-  public void saveLosses(Map<Integer, Long> lostBefore) {
-    losses = new TreeMap<>(lostBefore);
-    writeNote();
-  }
-
   private void writeNote() {
     host.store()
         .writeNote(
@@ -416,7 +388,6 @@ public final class DiskWitness {
                 .setClusterTime(time)
                 .setTerm(term)
                 .putAllProbation(probation)
-                .putAllLostBefore(losses)
                 .build()
                 .toByteArray());
   }

@@ -90,11 +90,11 @@ public final class MapGossip {
     return stuck;
   }
 
-  /** A peer has said which map it acts on. */
-  public void onPing(String peer, Ping ping) {
+  /** A peer has said which map it acts on. {@code mayFound} is {@link Founding#isGranted}. */
+  public void onPing(String peer, Ping ping, boolean mayFound) {
     long version = ping.getMapVersion();
     if (host.known().isAwaited()) {
-      foundAnewIfAllAreEmpty(peer, version);
+      foundAnewIfAllAreEmpty(peer, version, mayFound);
     } else if (version == host.map().version()
         && ping.getMapDigest() != 0
         && ping.getMapDigest() != host.known().digest()
@@ -113,10 +113,10 @@ public final class MapGossip {
     }
   }
 
-  private void foundAnewIfAllAreEmpty(String peer, long version) {
+  private void foundAnewIfAllAreEmpty(String peer, long version, boolean mayFound) {
     if (version > 0) {
       empty.remove(peer);
-    } else if (empty.add(peer) && empty.containsAll(host.peers())) {
+    } else if (mayFound && empty.add(peer) && empty.containsAll(host.peers())) {
       LOG.warn("Every node has an empty data folder; starting from the cluster folder's map");
       learn(host.known().first());
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The contents of a disk, or of a store's memory. */
@@ -102,6 +103,8 @@ final class DiskImage {
   }
 
   final Map<StreamId, Log> logs = new TreeMap<>();
+  final List<ByteString> givenUp = new ArrayList<>();
+  Set<String> splitDevices = Set.of();
   byte[] note = {};
 
   /** Null until the node has saved one. */
@@ -119,6 +122,8 @@ final class DiskImage {
     DiskImage copy = new DiskImage();
     logs.forEach((id, log) -> copy.logs.put(id, log.copy()));
     copy.note = note;
+    copy.givenUp.addAll(givenUp);
+    copy.splitDevices = splitDevices;
     copy.map = map;
     return copy;
   }

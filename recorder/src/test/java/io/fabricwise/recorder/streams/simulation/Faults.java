@@ -13,6 +13,9 @@ import java.util.Map;
 
 /** Breaks machines and links at random, and mends them again. */
 final class Faults {
+  /** After the last fault. Every wait that ends by itself has had this long to do so. */
+  private static final long OPERATOR_COMES_AFTER = 15 * SECOND;
+
   private final SimulatedCluster cluster;
   private final AgentWorkload agent;
   private final Timeline time;
@@ -29,7 +32,9 @@ final class Faults {
 
   private int active;
   private boolean stopped;
+  private long stoppedAt;
   private boolean overloading;
+  private boolean neededAnOperator;
 
   /**
    * @param overlapping whether a fault may begin before the cluster has recovered from the last
@@ -150,6 +155,11 @@ final class Faults {
 
   void stop() {
     stopped = true;
+    stoppedAt = time.now();
+  }
+
+  boolean neededAnOperator() {
+    return neededAnOperator;
   }
 
   boolean allMended() {
@@ -241,11 +251,31 @@ final class Faults {
             .count();
     if (others >= 3
         && cluster.map.shards().stream().anyMatch(shard -> shard.involves(victim.name))) {
+      giveUpIfAdvised(victim);
       time.after(100 * MILLISECOND, () -> awaitReplacement(victim));
     } else {
       active--;
       victim.destroyed = false;
       victim.start();
+    }
+  }
+
+  /**
+   * A machine that has booted may be a snapshot, whose lost votes only the dead node shares. Its
+   * shards then wait for {@code node remove}, and {@code status} must say so.
+   */
+  private void giveUpIfAdvised(Machine dead) {
+    if (stopped
+        && time.now() >= stoppedAt + OPERATOR_COMES_AFTER
+        && !cluster.map.member(dead.name).orElseThrow().draining()
+        && cluster.members().stream()
+            .filter(Machine::isAwake)
+            .flatMap(machine -> cluster.map.names().stream().map(machine.node()::waitsOf))
+            .flatMap(waits -> waits.values().stream())
+            .anyMatch(wait -> wait.contains(dead.name) && wait.contains("`node remove`"))) {
+      tell("node remove " + dead.name + ", as status advises");
+      neededAnOperator = true;
+      cluster.changes.drain(dead);
     }
   }
 

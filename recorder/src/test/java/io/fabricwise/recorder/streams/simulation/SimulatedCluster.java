@@ -30,6 +30,9 @@ final class SimulatedCluster {
   /** The newest that has been agreed. */
   ClusterMap map;
 
+  /** Whether the folder of {@code init}, which knows that map, gives each node its grant. */
+  boolean grantsFounding = true;
+
   /** Whether any disk has been emptied, put back or destroyed. */
   boolean lostADisk;
 
@@ -49,7 +52,12 @@ final class SimulatedCluster {
     network = new FakeNetwork(this);
     map.names().forEach(name -> machines.add(new Machine(name, this)));
     changes = new MapChanges(this);
-    time.every(200 * MILLISECOND, checkers::countCopies);
+    time.every(
+        200 * MILLISECOND,
+        () -> {
+          checkers.countCopies();
+          checkers.checkNoFalseSplit();
+        });
   }
 
   static ClusterMap mapOf(int nodes) {

@@ -209,7 +209,7 @@ final class Simulation {
     }
     agent.checkEveryChangeIsRecordedOrInAGap();
     faults.clocks.checkRecovery(RECOVERY);
-    return outcome(false);
+    return outcome(faults.neededAnOperator());
   }
 
   /** With the writers still writing. */

@@ -221,9 +221,8 @@ class SuspendedAgentTest extends Story {
     assertThat(holes(busy)).singleElement().matches(hole -> hole.to() < time.now());
   }
 
-  /** As in a paused virtual machine. To all of them, it is a step of the wall clocks. */
+  /** K12. As in a paused virtual machine. To all of them, it is a step of the wall clocks. */
   @Test
-  @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
   void likewiseWhenEveryRecorderIsAndNoClockCountsTheSleep() {
     cluster.machines.forEach(Machine::freeze);
     suspend(5 * SECOND);
@@ -231,14 +230,59 @@ class SuspendedAgentTest extends Story {
     changeFor(10 * SECOND);
 
     assertNothingIsMisdatedUnseen();
+    assertThat(holes(busy)).singleElement().matches(hole -> hole.to() < time.now() - SECOND);
+    assertThat(holes(quiet)).isEmpty();
   }
 
   @Test
-  void noFaultOfTheRecordersMakesAGap() {
+  void likewiseIfItReachesNoneUntilTheyHaveMadeUpForIt() {
+    List<Runnable> mends =
+        cluster.machines.stream()
+            .map(each -> cluster.network.cut(FakeNetwork.AGENTS, each.name))
+            .toList();
+    cluster.machines.forEach(Machine::freeze);
+    suspend(5 * SECOND);
+    cluster.machines.forEach(Machine::resume);
+    changeFor(7 * SECOND);
+    mends.forEach(Runnable::run);
+    changeFor(7 * SECOND);
+
+    assertNothingIsMisdatedUnseen();
+  }
+
+  /** No clock has kept running, so this is to all of them as if nothing had stood still. */
+  @Test
+  @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
+  void likewiseWhileTheirWallClocksHaveYetToBeSetRight() {
+    cluster.machines.forEach(Machine::freeze);
+    suspend(5 * SECOND);
+    time.wallStep -= 5 * SECOND;
+    cluster.machines.forEach(Machine::resume);
+    changeFor(10 * SECOND);
+
+    assertNothingIsMisdatedUnseen();
+  }
+
+  @Test
+  void aStepOfAllWallClocksMakesOneGapThatEndsWhenClusterTimeHasFollowed() {
+    time.wallStep += HOUR;
+    changeFor(7 * SECOND);
+
+    assertThat(holes(busy))
+        .singleElement()
+        .matches(hole -> hole.to() - hole.from() < HOUR + 7 * SECOND);
+    assertThat(holes(quiet)).isEmpty();
+  }
+
+  @Test
+  void noOtherFaultOfTheRecordersMakesAGap() {
     for (long step : List.of(3 * SECOND, -3 * SECOND, HOUR)) {
-      time.wallStep += step;
+      a.wallError = step;
       changeFor(7 * SECOND);
     }
+    a.wallError = 0;
+    time.wallStep -= 3 * SECOND;
+    changeFor(7 * SECOND);
     a.freeze();
     changeFor(3 * SECOND);
     a.resume();

@@ -11,6 +11,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.RecordCodec;
+import io.fabricwise.wire.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -74,7 +75,7 @@ class TwoLostDisksTest extends Story {
   }
 
   @Test
-  void theLossIsKnownEvenIfTheSurvivorLeftBeforeTheFirstWrite() {
+  void theLossShowsEvenIfTheSurvivorLeftBeforeTheFirstWrite() {
     c.stopCleanly();
     save(a, entries(1, 1));
     List.of(a, b).forEach(Machine::wipe);
@@ -82,8 +83,8 @@ class TwoLostDisksTest extends Story {
     List.of(a, b, c).forEach(Machine::start);
     settle();
 
-    assertThat(refusal(c, Batches.batch(DEVICE, 1).setTrialMark(time.now())).getMessage())
-        .contains("two disks");
+    assertThat(refusal(c, Batches.batch(DEVICE, 2).setCompleteThrough(time.now())).getWhy())
+        .isEqualTo(Refusal.Why.WHY_HOLE);
   }
 
   private void loseWhatFollows(Device device, Runnable heal) {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Maps that the keepers never agreed on, and nodes that have lost theirs. */
 class WrongMapTest extends Story {
@@ -138,7 +137,6 @@ class WrongMapTest extends Story {
 
   /** Their files and all that other nodes tell them are those of a new cluster. */
   @Test
-  @ExpectedToFail(value = "L23", withExceptions = AssertionError.class)
   void norWhileNoneCan() {
     drainTheFounders().forEach(Machine::pause);
 
@@ -146,6 +144,48 @@ class WrongMapTest extends Story {
     time.runFor(10 * SECOND);
 
     assertThat(founders).noneMatch(founder -> founder.node().isReady());
+  }
+
+  @Test
+  void norFromFoldersThatKnowOnlyPartOfTheGrowth() {
+    List<Machine> early = Stream.concat(founders.stream(), addThree().stream()).toList();
+    ClusterMap between = cluster.map;
+    addThree().forEach(Machine::pause);
+
+    early.forEach(Machine::wipe);
+    early.forEach(machine -> machine.folderMap = between);
+    early.forEach(Machine::start);
+    time.runFor(10 * SECOND);
+
+    assertThat(early).noneMatch(machine -> machine.node().isReady());
+  }
+
+  @Test
+  void emptyDisksWaitForTheGrant() {
+    cluster.grantsFounding = false;
+    setUpTheFoundersAgain();
+    time.runFor(10 * SECOND);
+    assertThat(founders).noneMatch(founder -> founder.node().isReady());
+
+    for (Machine founder : founders) {
+      assertThat(outcome(founder.node().grantFounding(cluster.map.names()))).isTrue();
+    }
+
+    settle();
+    save(a, entries(1, 1));
+  }
+
+  @Test
+  void aClusterWithDataNeedsNoGrantEvenForAnEmptiedNode() {
+    save(a, entries(1, 1));
+    cluster.grantsFounding = false;
+
+    founders.forEach(Machine::cutPower);
+    c.wipe();
+    founders.forEach(Machine::start);
+
+    settle();
+    save(c, entries(2, 2));
   }
 
   @Test

@@ -1,0 +1,49 @@
+# L9024: nodes kept two contents for one id, and said nothing
+
+**Found by** a model that ran the stories of [L30](L30-old-disk-votes.md) and [L1100](L1100-agent-after-a-rival-and-a-snapshot.md) on, past the absent node's return.
+
+**How it showed.** For a minute b showed X and the others Y, each as complete, and no dispute was reported. In one variant X was overwritten on b.
+
+**Cause.** `Adopter` looked at a peer's head only if it reached further, so copies of equal length were never compared. A longer one was appended first and compared afterwards, and the result was one line in a log.
+
+**Fix.** `Splits` compares the hash of every head and copy before anything is taken. The finder names the device in its pings. Every node then reads it as unreachable, ahead of its caches, and no refresh is certain of it, which also stops sweeps.
+A node that the shard has left keeps its copy. A finding ends when the peer has restarted and caught up without finding the same, as an emptied node does.
+
+| Option | Outcome |
+|---|---|
+| End it when the hashes are seen to agree | Rejected on paper. Past hashes are not kept, and a busy stream is seldom equally long on two nodes |
+| End it when a ping no longer names the device | Rejected on paper. Each restart of the finder would put one version back into answers |
+| Stop the device's writes, as etcd's alarm does | Rejected on paper. Its agent would drop changes while it waited for an operator |
+| Let the two that agree win | No. Both versions were acknowledged |
+| Compare counts and packets too | No. A restore skips what does not fit with a made-up hash, so sound replicas might differ |
+
+**Tests.** `SplitTest` in the simulation, and `SplitHistoryTest` with real stores, `explain`, `status` and the way out. Every story and seed now also fails if a node reports a split that the oracle has not seen.
+
+**What is left.**
+
+- The overwritten X was not confirmed on b's disk. The fake store loses half of all confirmations for good, and the real one saves them every half second. Without that, X looks like any rival's losing tail, which must give way. So a node that dies within a second of the vote still gives X up, but [keeps its bytes](#what-is-given-up).
+- A longer copy is verified only by its last piece, so earlier pieces are appended to the other version. Nothing confirmed is replaced, and the split is still found.
+- A stub carries its own hash. If the longer version has been swept past the shorter one's end, the difference is not found.
+- Findings are not reported from disk. If all who know of one restart while one version is away, the other is shown until it returns. If a drained node has the one version, restarts end the report for good, though it keeps its copy.
+- Rival incarnations whose times overlap have different ids, and are not compared.
+
+## What is given up
+
+No rule on b can save X's place. Take two runs. In one, a votes for X, X is acknowledged, b dies before it saves the confirmation, and a is put back to its snapshot. In the other, the proposal never reaches a, and b dies at the same point.
+Then a and c confirm Y. All three disks are the same in both runs, and so is every later message. In the second run X is an ordinary loser, and to call that a split would take a device out of answers after any contest between writers.
+Only a second sync before each acknowledgement would make the runs differ.
+
+So `Replica` hands every unconfirmed change that it drops to `GivenUp`, whatever the reason. X can also go for a mark, for another beginning, or because the shard has left.
+The journal's writer syncs that file before its next write, so the removal never reaches the disk first, and a failure counts as a failed write of the journal.
+A sync on the protocol's thread was rejected on paper: a shard that leaves drops the tails of all its devices at once. Two files of 16 MiB are kept, so enough later losers do push X out.
+
+A drained node deleted its version after a restart, because `Leftovers` takes any longer stream for a continuation, and only the finding in memory had stopped it.
+The split devices are now noted in the file `SPLIT`, and for those only an equal hash allows the deletion. The note ends when a node that keeps the device has caught up, with its peers up, and knows of no split.
+A node that is drained before anyone has found the split has no note, and still deletes a shorter version. A drained node with the chosen version may keep it needlessly.
+
+Tests: `SplitTest.aVersionWhoseConfirmationWasNotSavedIsKeptAside` and `alsoWhenItRestartsAndTheOthersAreLonger`, `GivenUpTest`, and `SplitHistoryTest`, which records the file in another cluster.
+
+## The forwarding index
+
+Found by reading, while merging the work of 0250e296. With 64 devices or more, a home's word lets the index serve a device with no read, so a split one was still answered for. `ClusterHistory.tables` now leaves it out, and so does `inMemory` (`FollowedHistoryTest.aSplitDevice*`).
+Once the split is over, a node's memory may still hold the version that was given up, under the same marks. The manual says to restart the other nodes.

@@ -36,10 +36,6 @@ Of 240 pinned incidents and 3,000 filters, no answer turned wrong. 27 turned inc
 | With the take-up | `AnswersDuringSweepsTest`, `StoredDataTest` | Product bugs: C2500, and K1's fix refused old exports over HTTP |
 | The same | `GateTest`, `RealFrrTest`, the list of known issues | An empty check is refused; N87's twin; T33 had no line |
 | 50aa080 | `RealFrrTest`, further on | N87's doubt outlasts the repair, and the test waited for none |
-| 460717e | `ChoiceOfNodeTest.noQuestionWaitsForAFailingNodeAgain*`, the only one of 5,669 tests | **Open.** See below |
+| 460717e | `ChoiceOfNodeTest.noQuestionWaitsForAFailingNodeAgain*`, the only one of 5,669 tests | [C3000](../bugs/C3000-trial-copies-lack-headers.md) |
 
-The fixes were not run alone again, but only together with the take-up. No commit of this work has passed all of CI.
-
-**The open failure.** The test came with the take-up. Its class took 14 s, 38 s and then 220 s, against a limit of 120 s for this test. By reading, it sits in its last loop, until the mended node is asked first again.
-`Probation` takes one off a node's debt for a timely copy, and doubles it for a late one, up to 16. A node is never first while it owes more than another. So on a busy machine, where many copies are late, a sound node can stay unused for minutes.
-That would be a fault of the product, and under load it would put all questions on fewer nodes. It was neither confirmed nor mended.
+The fixes were not run alone again, but only together with the take-up.

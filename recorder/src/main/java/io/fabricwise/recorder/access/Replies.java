@@ -31,6 +31,12 @@ public final class Replies {
     return tryAgain("this node is catching up: ask another");
   }
 
+  /** Only for a caller that has offered to ask another node. */
+  public static HttpResponse handOn() {
+    return problem(HttpStatus.SERVICE_UNAVAILABLE, "this node would be slow just now: ask another")
+        .mapHeaders(headers -> headers.toBuilder().add(ClusterApi.HAND_ON_HEADER, "true").build());
+  }
+
   static HttpResponse outOfTouch() {
     return tryAgain(
         "this node has not heard most of its cluster for %d s, and may have missed a revocation: ask another"

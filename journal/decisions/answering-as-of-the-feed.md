@@ -1,0 +1,49 @@
+# Answering as of the feed
+
+## The problem
+
+A question cost most just when recording was late. At half of oncall's load, 42% of 3,468 questions passed the index over, and took 126 ms against 66. There were three causes.
+
+- A home's word lasted 350 ms, and not at all once it was released. Marks then came from replicas, which are ahead of the index, so the index counted as behind.
+- Only a node that had caught up on everything was a home, and late packets counted against that. On three recorders the feed was nearly idle for 100 s.
+- A mark over 1.5 s old was checked on the replication thread, which is the thread that had made it old. Stated ends had the inventory checked too.
+
+## What each change gains
+
+`experiments/questions`, 1,134 questions of a quarter of oncall, with the peers' CPU, measured on the prototype. *Loaded* means marks 900 ms old, a home silent for 500, and replicas 400 ahead.
+
+| | CPU, ms | p99 | Rounds | p99 | Checks |
+|---|--:|--:|--:|--:|--:|
+| Calm, before | 36–41 | 472–612 | 8.9 | 52 | 0.30 |
+| The feed's word does for a live device | 32 | 442 | 8.9 | 52 | 0 |
+| And a destination is read once | 28 | 356 | 4.3 | 24 | 0 |
+| Loaded, before | 45 | 287 | 17.3 | 51 | 0.38 |
+| The feed's word does | 36 | 512 | 8.8 | 52 | 0 |
+
+Given equal marks, the answers were the same byte for byte. Reading a destination at once makes the cheapest faults dearer: 33 reads became 75.
+
+## A gap that is stated late
+
+A writer may state a gap over a span that it has marked (W624), and that must show within 5 s. The prototype kept a home that had fallen behind, and believed it while its frames came. Such a home hides the gap for as long as it lags.
+
+| Option | Verdict |
+|---|---|
+| Bound the mark's age | Late agents then send every question to the replicas, which is the problem again |
+| Only a node that lacks no state is a home | Under overload none may qualify, and the feed stops when it is needed most |
+| **Chosen:** each frame says whether its writer lacks state. Those that lack none are preferred. A word is as of the later of the last such frame and the device's mark | Whatever a home lacks is later than the mark, so a recent mark bounds the delay by itself |
+
+## A node without a word
+
+Refusing outright would fail every question when all feeds are behind together, as after a stall of the whole machine. So the client offers to be handed on, at most twice and only while it has another node. A node that hands on stays a candidate.
+Other callers are answered from the replicas. A new home now takes over within 500 ms however slow the rounds are: it used to wait twice their delay, which could outlast the old home's word.
+
+## A stated end
+
+Another node may have answered for the whole window from a frame that this one has yet to take. Awaiting each home's *next* frame would cost 25 ms on average. But a home's frames are at least a tick apart, so a node whose last frame is less than a tick older than the
+question lacks none. It waits only while a frame is on its way, and gives a silent home up after 150 ms. Counts that are short of the end are compared across replicas. `InventoryChecks` is gone.
+
+This is weaker than a check: a node whose feed is over 150 ms behind another's can shorten a window that the other gave whole. The shorter answer is true of its own window.
+
+## Slices after a sweep
+
+The prototype's slices stood aside for any device with a restart, gap or sweep, so for good after the first sweep. A slice now keeps the coverage that it was read with, and is read again once the device has another past, as the feed's tables are.

@@ -21,5 +21,12 @@ That fix excused every bare deletion behind the first. If a sound route there wa
 Now such a deletion is excused only if the entry came from the same line or commit as the faulty one, and the repair does not put it back as it was. Otherwise the answer is incomplete, with `unrecorded` for that switch.
 The entry is read from the history, since a removal need not repeat its value. The test is `norASoundRouteFurtherOnThatIsDeletedTooAndWrittenAgain`.
 
-**What is left.** Soundness is inferred, not traced. A sound entry that the faulty line itself made, and that the repair writes differently, is still excused.
+## A sound entry that the faulty line made
+
+Soundness was inferred from where the entry came from. If the faulty line also made a sound route further on, someone deleted that, and the repair wrote it differently, the answer was complete and named the line alone.
+Now the deleted entry must also be a deny or a discard, whose removal cannot have lost a packet that it had let pass. The last row of the same test failed before.
+
+**Not chosen.** To trace the packets through the tables with the entry put back. It would keep more answers complete, for a replay that no known case needs.
+
+**What is left.** No wrong answer is known. A second faulty entry that forwards, as to a missing group, gives an incomplete answer if it too is deleted by hand.
 Two faulty entries in a row that unrelated lines made, both deleted by hand, give an incomplete answer.

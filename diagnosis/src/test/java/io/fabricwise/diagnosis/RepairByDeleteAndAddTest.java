@@ -169,7 +169,13 @@ class RepairByDeleteAndAddTest extends CauseCase {
 
   /** W9002. */
   @ParameterizedTest
-  @CsvSource({"15, false, to-2", "30, false, to-2", "30, true, to-2", "30, false, other"})
+  @CsvSource({
+    "15, false, to-2",
+    "30, false, to-2",
+    "30, true, to-2",
+    "30, false, other",
+    "30, true, other"
+  })
   void norASoundRouteFurtherOnThatIsDeletedTooAndWrittenAgain(
       double deleted, boolean fromTheBadLine, String newGroup) {
     Tuple local = route("main", rack(2), "local", "to-2");

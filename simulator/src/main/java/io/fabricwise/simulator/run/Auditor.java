@@ -84,11 +84,11 @@ final class Auditor {
   private void checkRecords(double now) throws InterruptedException {
     records.removeIf(sample -> !isKept(sample.at()));
     if (!records.isEmpty()) {
-      promises.checkVisible(Promise.DURABLE, records.get(random.nextInt(records.size())).written());
+      promises.checkDurable(records.get(random.nextInt(records.size())).written());
     }
     while (!ripening.isEmpty() && ripening.getFirst().at() + Promises.FRESH_SECONDS <= now) {
       records.add(ripening.removeFirst());
-      promises.checkVisible(Promise.FRESH, records.getLast().written());
+      promises.checkFresh(records.getLast().written());
     }
   }
 

@@ -5,9 +5,7 @@ import io.fabricwise.client.BusyException;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.model.BadInputException;
-import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Times;
-import io.fabricwise.model.answer.Explanation;
 import io.fabricwise.model.answer.PacketList;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.api.QuestionParameters;
@@ -23,25 +21,35 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Checks the recorders' promises from outside, through the public API. Thread-safe. */
 public final class Promises {
   public static final int FRESH_SECONDS = 5;
   private static final Duration RETRY = Duration.ofMillis(200);
+
+  /** How long a check of {@code durable} asks again while the cluster cannot tell. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private static final int EXAMPLES_KEPT = 1000;
 
   private final ClusterApi anyNode;
+  private final ReadBack readBack;
   private final Examples broken = new Examples();
   private final Examples unanswered = new Examples();
   private final Map<Promise, Integer> checks = new EnumMap<>(Promise.class);
   private volatile List<ClusterFolder.Node> nodes;
 
   public Promises(ClusterFolder cluster) {
+    this(cluster, PATIENCE);
+  }
+
+  Promises(ClusterFolder cluster, Duration patience) {
+    this.readBack = new ReadBack(patience);
     this.anyNode = ClusterApi.to(cluster);
     this.nodes = cluster.nodes();
   }
@@ -50,11 +58,17 @@ public final class Promises {
   public void findLiveNodes() throws InterruptedException {
     List<ClusterFolder.Node> live = new ArrayList<>();
     for (ClusterFolder.Node node : nodes) {
-      try {
-        ClusterApi.await(anyNode.only(node).get("nodes", Map.of()));
+      String complaint =
+          readBack.complaint(
+              node.name() + " after the run",
+              () -> {
+                ClusterApi.await(anyNode.only(node).get("nodes", Map.of()));
+                return new ReadBack.Shown();
+              });
+      if (complaint.isEmpty()) {
         live.add(node);
-      } catch (IOException e) {
-        note(Promise.DURABLE, node.name() + " cannot be checked after the run: " + e.getMessage());
+      } else {
+        note(Promise.DURABLE, complaint);
       }
     }
     nodes = live;
@@ -71,41 +85,53 @@ public final class Promises {
     return all;
   }
 
-  /** An acknowledged record must come back as it was written, from whichever node answers. */
-  public void checkVisible(Promise promise, Written written) throws InterruptedException {
+  /** A record that was acknowledged {@link #FRESH_SECONDS} ago must be in the first answer. */
+  public void checkFresh(Written written) throws InterruptedException {
+    ReadBack.Finding finding;
     try {
-      note(promise, whyNotVisible(anyNode, written));
+      finding = ReadBack.record(anyNode, written);
     } catch (BusyException _) {
       // An overloaded cluster may refuse. That shows nothing, and counts as no check.
+      return;
+    } catch (IOException | BadInputException e) {
+      finding = new ReadBack.Unknown(e.toString());
+    }
+    note(Promise.FRESH, ReadBack.complaint(subject(written), finding));
+  }
+
+  /** An acknowledged record must come back as it was written, from whichever node answers. */
+  public void checkDurable(Written written) throws InterruptedException {
+    AtomicBoolean busy = new AtomicBoolean();
+    String complaint =
+        readBack.complaint(
+            subject(written),
+            () -> {
+              try {
+                return ReadBack.record(anyNode, written);
+              } catch (BusyException _) {
+                // An overload may last the whole run, and every node is asked after it.
+                busy.set(true);
+                return new ReadBack.Shown();
+              }
+            });
+    if (!busy.get()) {
+      note(Promise.DURABLE, complaint);
     }
   }
 
   /** The same on every node. */
   public void checkEverywhere(Written written) throws InterruptedException {
     for (ClusterFolder.Node node : everyNode()) {
-      try {
-        String why = whyNotVisible(anyNode.only(node), written);
-        note(Promise.DURABLE, why.isEmpty() ? why : why + " on " + node.name());
-      } catch (BusyException e) {
-        noteUnanswered(Promise.DURABLE, written.id() + " on " + node.name(), e);
-      }
+      note(
+          Promise.DURABLE,
+          readBack.complaint(
+              subject(written) + " on " + node.name(),
+              () -> ReadBack.record(anyNode.only(node), written)));
     }
   }
 
-  private static String whyNotVisible(ClusterApi nodes, Written written)
-      throws InterruptedException, BusyException {
-    RecordId id = written.id();
-    try {
-      Explanation found = ClusterApi.await(nodes.explain(id.toString()));
-      return found.vertices().stream()
-              .anyMatch(vertex -> vertex.id().equals(id) && vertex.tuple().equals(written.tuple()))
-          ? ""
-          : "the acknowledged record " + id + " is not shown as written " + found.missing();
-    } catch (BusyException e) {
-      throw e;
-    } catch (IOException | BadInputException e) {
-      return "the acknowledged record " + id + " cannot be read: " + e.getMessage();
-    }
+  private static String subject(Written written) {
+    return "the acknowledged record " + written.id();
   }
 
   /**
@@ -136,29 +162,16 @@ public final class Promises {
 
   /** The recorders must hold at least as many of each device's records as they acknowledged. */
   public void checkCounts(Map<String, Long> acknowledged) throws InterruptedException {
-    Map<String, Long> held = new HashMap<>();
-    try {
-      ClusterApi.await(anyNode.status())
-          .devices()
-          .forEach(device -> held.put(device.device(), device.records()));
-    } catch (IOException e) {
-      note(Promise.DURABLE, "status failed: " + e.getMessage());
-      return;
+    var counts = new ReadBack.Counts(anyNode, acknowledged);
+    String unsettled = readBack.complaint("status", counts);
+    if (!unsettled.isEmpty()) {
+      note(Promise.DURABLE, unsettled);
     }
-    for (Map.Entry<String, Long> device : acknowledged.entrySet()) {
-      long wanted = device.getValue();
-      long found = held.getOrDefault(device.getKey(), 0L);
-      note(
-          Promise.DURABLE,
-          found >= wanted
-              ? ""
-              : device.getKey()
-                  + " had "
-                  + wanted
-                  + " records acknowledged, and "
-                  + found
-                  + " are held");
-    }
+    counts
+        .findings()
+        .forEach(
+            (device, finding) ->
+                note(Promise.DURABLE, ReadBack.complaint("the last record of " + device, finding)));
   }
 
   /**

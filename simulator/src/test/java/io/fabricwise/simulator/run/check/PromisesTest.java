@@ -1,6 +1,7 @@
 package io.fabricwise.simulator.run.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -21,10 +22,13 @@ import io.fabricwise.simulator.traffic.Sender;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,14 +40,25 @@ class PromisesTest {
   private static final String WINDOW =
       "'window': {'since': '" + NOON + "', 'until': '" + NOON + "'}";
 
+  private static final Reporter.Written WRITTEN =
+      new Reporter.Written(RecordId.parse("tor-1/1/9"), Tuple.of("r", Map.of(), Map.of()));
+  private static final String SHOWN =
+      "{'missing': [], 'lagging': [], 'roots': [], 'vertices': [{'id': 'tor-1/1/9', 'device': 'tor-1', 'time': '"
+          + NOON
+          + "', 'op': 'insert', 'relation': 'r', 'key': {}, 'value': {}, 'causes': []}]}";
+  private static final String FAILURE = "{'error': 'catching up'}";
+
+  /** These are given first. */
+  private final Queue<String> firstReplies = new ConcurrentLinkedQueue<>();
+
+  private ClusterFolder cluster;
   private HttpsServer recorder;
   private Promises promises;
   private volatile String reply;
-  private volatile int httpStatus = 200;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
-    ClusterFolder cluster = LocalCluster.create(folder, 1);
+    cluster = LocalCluster.create(folder, 1);
     ClusterFolder.Node node = cluster.nodes().getFirst();
     recorder = HttpsServer.create(new InetSocketAddress(node.host(), node.port()), 0);
     recorder.setHttpsConfigurator(
@@ -52,8 +67,9 @@ class PromisesTest {
         "/",
         exchange -> {
           exchange.getResponseHeaders().add("content-type", "application/json");
-          exchange.sendResponseHeaders(httpStatus, 0);
-          exchange.getResponseBody().write(reply.replace('\'', '"').getBytes(UTF_8));
+          String body = requireNonNullElse(firstReplies.poll(), reply);
+          exchange.sendResponseHeaders(body.equals(FAILURE) ? 503 : 200, 0);
+          exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
           exchange.close();
         });
     recorder.start();
@@ -65,18 +81,89 @@ class PromisesTest {
     recorder.stop(0);
   }
 
-  @Test
-  void anAcknowledgedRecordThatIsGone() throws InterruptedException {
-    reply =
-        "{'missing': [{'device': 'tor-1', 'reason': 'in_flight'}], 'lagging': [], 'roots': [], 'vertices': []}";
+  private static String lacking(String reason) {
+    return "{'missing': [{'device': 'tor-1', 'reason': '%s'}], 'lagging': [], 'roots': [], 'vertices': []}"
+        .formatted(reason);
+  }
 
-    promises.checkEverywhere(
-        new Reporter.Written(RecordId.parse("tor-1/1/9"), Tuple.of("r", Map.of(), Map.of())));
+  private static String counting(int records, String mark) {
+    return "{'complete': true, 'time': '%s', 'copies': 3, 'nodes': [], 'retention': {}, 'devices': [{'device': 'tor-1', 'complete_through': %s, 'lagging': false, 'incarnation': 1, 'records': %d, 'gaps': []}]}"
+        .formatted(NOON, mark, records);
+  }
+
+  @Test
+  void anAcknowledgedRecordThatIsDeniedOnce() throws InterruptedException {
+    firstReplies.add(lacking("in_flight"));
+    reply = SHOWN;
+
+    promises.checkEverywhere(WRITTEN);
 
     assertThat(promises.complaints(Promise.DURABLE))
         .singleElement()
         .asString()
-        .contains("tor-1/1/9");
+        .contains("tor-1/1/9 on recorder-0 is MISSING", "IN_FLIGHT");
+  }
+
+  @Test
+  void aRecordIsAskedForAgainWhileTheNodeCannotTell() throws InterruptedException {
+    reply = SHOWN;
+
+    firstReplies.addAll(List.of(lacking("unreachable"), FAILURE));
+    promises.checkDurable(WRITTEN);
+    firstReplies.addAll(List.of(FAILURE, lacking("unreachable")));
+    promises.checkEverywhere(WRITTEN);
+
+    assertThat(promises.complaints(Promise.DURABLE)).isEmpty();
+    assertThat(promises.checks(Promise.DURABLE)).isEqualTo(2);
+  }
+
+  @Test
+  void aFreshRecordIsNotAskedForAgain() throws InterruptedException {
+    firstReplies.add(lacking("unreachable"));
+    reply = SHOWN;
+
+    promises.checkFresh(WRITTEN);
+
+    assertThat(promises.complaints(Promise.FRESH)).hasSize(1);
+  }
+
+  @Test
+  void aRecordThatIsNeverShown() throws InterruptedException {
+    promises = new Promises(cluster, Duration.ZERO);
+
+    reply = lacking("unreachable");
+    promises.checkEverywhere(WRITTEN);
+    reply = counting(8, "null");
+    promises.checkCounts(Map.of("tor-1", 9L));
+
+    assertThat(promises.complaints(Promise.DURABLE))
+        .hasSize(3)
+        .allMatch(complaint -> complaint.contains("could not be read"));
+  }
+
+  @Test
+  void aCountIsAskedForAgainWhileItsMarkIsOlderThanTheAcknowledgement()
+      throws InterruptedException {
+    firstReplies.addAll(List.of(counting(0, "null"), counting(8, "'2026-01-01T11:59:59Z'")));
+    reply = counting(9, "'" + NOON + "'");
+
+    promises.checkCounts(Map.of("tor-1", 9L));
+
+    assertThat(promises.complaints(Promise.DURABLE)).isEmpty();
+    assertThat(promises.checks(Promise.DURABLE)).isEqualTo(1);
+  }
+
+  @Test
+  void aCountThatIsShortOfWhatItsMarkVouchesFor() throws InterruptedException {
+    firstReplies.add(counting(8, "'" + NOON + "'"));
+    reply = counting(9, "'" + NOON + "'");
+
+    promises.checkCounts(Map.of("tor-1", 9L));
+
+    assertThat(promises.complaints(Promise.DURABLE))
+        .singleElement()
+        .asString()
+        .contains("tor-1 is MISSING", "9 were acknowledged", "counts 8");
   }
 
   @Test
@@ -113,8 +200,7 @@ class PromisesTest {
 
   @Test
   void aRefusedListShowsNoLossAndLeavesThePromiseUnproven() throws InterruptedException {
-    httpStatus = 503;
-    reply = "{'error': 'catching up'}";
+    reply = FAILURE;
 
     promises.checkPacket(new Sender.Sample(new RackPair(1, 2), Times.parse(NOON), 7));
 

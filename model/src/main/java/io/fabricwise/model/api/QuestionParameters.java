@@ -2,6 +2,7 @@ package io.fabricwise.model.api;
 
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.base.CharMatcher;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.answer.Question;
@@ -37,6 +38,8 @@ public final class QuestionParameters {
       Set.of("src", "dst", "at", "port", "protocol", "src_host", "dst_host");
 
   private static final Pattern NUMBERED_RACK = Pattern.compile("(?i)rack[-_\\h]*#?(\\d{1,9})");
+  private static final Pattern ADDRESS_AND_PORT =
+      Pattern.compile("(?<address>\\d+(?:\\.\\d+){3}|\\[[^]]+])(?::(?<port>\\d{1,9}))?");
 
   private QuestionParameters() {}
 
@@ -80,7 +83,7 @@ public final class QuestionParameters {
         dst,
         time(texts, "since", now),
         time(texts, "until", now),
-        number(texts, "port"),
+        port(texts),
         protocol(texts.get("protocol")),
         prefix(texts, "src_host"),
         prefix(texts, "dst_host"),
@@ -88,10 +91,29 @@ public final class QuestionParameters {
         null);
   }
 
-  /** {@code rack 17} and its like as the bare number. Any other name is left as it is. */
+  /**
+   * {@code rack 17} and its like as the bare number, and an address without its port and brackets.
+   * Any other name is left as it is.
+   */
   public static String rack(String typed) {
     Matcher numbered = NUMBERED_RACK.matcher(typed.strip());
+    Matcher socket = ADDRESS_AND_PORT.matcher(typed.strip());
+    if (socket.matches()) {
+      return CharMatcher.anyOf("[]").trimFrom(socket.group("address"));
+    }
     return numbered.matches() ? numbered.group(1) : typed.strip();
+  }
+
+  /** The destination's. No table that is modelled reads the sender's, so that narrows nothing. */
+  private static @Nullable Integer port(Map<String, String> texts) {
+    Integer given = number(texts, "port");
+    Matcher socket = ADDRESS_AND_PORT.matcher(required(texts, "dst").strip());
+    if (!socket.matches() || socket.group("port") == null) {
+      return given;
+    }
+    int typed = Integer.parseInt(socket.group("port"));
+    require(given == null || given == typed, "two ports are given, %s and %s", typed, given);
+    return typed;
   }
 
   public static String required(Map<String, String> texts, String name) {

@@ -50,6 +50,27 @@ class ParametersTest {
     assertThatThrownBy(() -> QuestionParameters.read(texts, 0)).hasMessageContaining(reason);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.0.1, 10.1.2.3:443, 10.0.0.1, 10.1.2.3, 443",
+    "10.0.0.1:49852, 10.1.2.3:443, 10.0.0.1, 10.1.2.3, 443",
+    "10.0.0.1:49852, 17, 10.0.0.1, 17,",
+    "[2001:db8::1], [2001:db8::2]:53, 2001:db8::1, 2001:db8::2, 53",
+    "2001:db8::1, 2001:db8::2:443, 2001:db8::1, 2001:db8::2:443,"
+  })
+  void anAddressMayBringItsPort(String src, String dst, String from, String to, Integer port) {
+    assertThat(QuestionParameters.read(Map.of("src", src, "dst", dst), 0))
+        .isEqualTo(Question.of(from, to).narrowed(port, null, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10.1.2.3:443, 80, two ports", "10.1.2.3:70000, 70000, 1 to 65535"})
+  void aPortThatCannotBeMeantIsRefused(String dst, String port, String reason) {
+    Map<String, String> texts = Map.of("src", "1", "dst", dst, "port", port);
+
+    assertThatThrownBy(() -> QuestionParameters.read(texts, 0)).hasMessageContaining(reason);
+  }
+
   @Test
   void aQuestionCountsFromItsArrivalLessTheTimeThatTheClientHeldIt() {
     Instant asked = ARRIVED.minusMillis(4500);

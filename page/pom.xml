@@ -70,12 +70,15 @@
                 <chmod dir="${unpacked}" includes="**/bin/esbuild" perm="u+x"/>
                 <exec executable="${esbuild}" failonerror="true">
                   <arg value="page=src/main/ts/main.tsx"/>
+                  <arg value="report=src/main/ts/report.tsx"/>
                   <arg line="--bundle --minify --format=esm --target=es2022 --log-level=warning"/>
                   <arg value="--alias:preact=${webjars}/preact/${preact.version}"/>
                   <arg value="--alias:uplot=${webjars}/uplot/${uplot.version}"/>
                   <arg value="--outdir=${out}"/>
                 </exec>
-                <copy file="src/main/ts/index.html" todir="${out}"/>
+                <copy todir="${out}">
+                  <fileset dir="src/main/ts" includes="*.html"/>
+                </copy>
                 <concat destfile="${out}/LICENSES">
                   <fileset dir="${webjars}" includes="*/*/LICENSE"/>
                 </concat>

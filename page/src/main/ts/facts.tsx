@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import type { Parameters } from "./cluster";
-import { Go, here } from "./place";
+import { Go, here, Live } from "./place";
 import type { Answer, Vertex } from "./replies";
 import { ends } from "./when";
 import { change, count, entry, lasted, list, lost, outcomes, plural, share, time } from "./words";
@@ -78,7 +78,9 @@ export function Facts({ answer }: { answer: Answer }) {
             <b>{each.ended ? "Was broken:" : "BROKEN:"}</b> {lost(each)}, from{" "}
             {each.began ? time(each.began) : "a time that this window does not show"}
             {each.ended ? ` until ${time(each.ended)}` : ", and still at the end of the window"}.{" "}
-            <Go to={{ ...reversed(here()), ...ends(window) }}>Ask why</Go>
+            <Live>
+              <Go to={{ ...reversed(here()), ...ends(window) }}>Ask why</Go>
+            </Live>
           </>,
         ),
       )}
@@ -158,8 +160,11 @@ export function Facts({ answer }: { answer: Answer }) {
       {fact(
         "Window",
         <>
-          {time(window.since)} to {time(window.until)} ·{" "}
-          <Go to={{ view: "changes", ...ends(window) }}>all changes in it</Go>
+          {time(window.since)} to {time(window.until)}
+          <Live>
+            {" · "}
+            <Go to={{ view: "changes", ...ends(window) }}>all changes in it</Go>
+          </Live>
         </>,
       )}
     </dl>

@@ -50,7 +50,7 @@ export function Losses({ place: { since, until, when, change } }: { place: Param
   );
 }
 
-function Pairs({ losses, change }: { losses: LossList; change?: string }) {
+export function Pairs({ losses, change }: { losses: LossList; change?: string }) {
   const { pairs, idle_included, window } = losses;
   return (
     <>

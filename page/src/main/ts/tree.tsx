@@ -4,7 +4,7 @@
 import { useState } from "preact/hooks";
 import { useReply } from "./cluster";
 import { Limits, Shown } from "./notices";
-import { Go } from "./place";
+import { Go, Live } from "./place";
 import type { Vertex } from "./replies";
 import { fields, origin, plural, removes, time } from "./words";
 
@@ -42,26 +42,29 @@ export function Tree({ id, graph, above = [] }: { id: string; graph: Graph; abov
       {open && (
         <div class="inside">
           <p class="quiet">
-            {[vertex.id, time(vertex.time), origin(vertex)].filter(Boolean).join(" · ")} ·{" "}
-            <button
-              type="button"
-              class="plain"
-              aria-expanded={versions}
-              onClick={() => setVersions(!versions)}
-            >
-              earlier versions
-            </button>{" "}
-            ·{" "}
-            <Go
-              to={{
-                view: "browse",
-                device: vertex.device,
-                relation: vertex.relation,
-                at: vertex.time,
-              }}
-            >
-              its table
-            </Go>
+            {[vertex.id, time(vertex.time), origin(vertex)].filter(Boolean).join(" · ")}
+            <Live>
+              {" · "}
+              <button
+                type="button"
+                class="plain"
+                aria-expanded={versions}
+                onClick={() => setVersions(!versions)}
+              >
+                earlier versions
+              </button>{" "}
+              ·{" "}
+              <Go
+                to={{
+                  view: "browse",
+                  device: vertex.device,
+                  relation: vertex.relation,
+                  at: vertex.time,
+                }}
+              >
+                its table
+              </Go>
+            </Live>
           </p>
           {versions && <Versions of={vertex} />}
           <Causes ids={vertex.causes} graph={graph} above={[...above, id]} />

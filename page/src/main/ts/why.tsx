@@ -1,5 +1,6 @@
 // The main view: the question, and its answer from the verdict down to the proof.
 
+import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { type Parameters, useReply } from "./cluster";
 import { Completing } from "./completion";
@@ -74,15 +75,33 @@ function Ask({ question, answered }: { question: Parameters; answered?: Window }
   );
 }
 
+/** With the answer's own window in it, a question gives everyone this same answer. */
+const pinned = (question: Parameters, answer: Answer) => ({
+  ...question,
+  ...ends(answer.window),
+  when: undefined,
+});
+
+export const titleOf = (answer: Answer) =>
+  `${answer.complete ? "" : "INCOMPLETE: "}rack ${answer.racks.src} to ${answer.racks.dst} · Fabricwise`;
+
 function Answered({ question, answer }: { question: Parameters; answer: Answer }) {
-  // With the answer's own window in it, the address gives everyone this same answer.
-  const pinned = { ...question, ...ends(answer.window), when: undefined };
-  const link = address(pinned);
+  const link = address(pinned(question, answer));
   useEffect(() => {
     history.replaceState(null, "", link);
-    const warning = answer.complete ? "" : "INCOMPLETE: ";
-    document.title = `${warning}rack ${answer.racks.src} to ${answer.racks.dst} · Fabricwise`;
+    document.title = titleOf(answer);
   }, [link, answer]);
+  return <Diagnosed question={question} answer={answer} link={link} />;
+}
+
+/** An answer from its verdict down to its proof, with `children` just before the proof. */
+export function Diagnosed(props: {
+  question: Parameters;
+  answer: Answer;
+  link: string;
+  children?: ComponentChildren;
+}) {
+  const { question, answer, link } = props;
   return (
     <>
       <Limits of={answer} what="this answer" />
@@ -92,8 +111,9 @@ function Answered({ question, answer }: { question: Parameters; answer: Answer }
         {answer.verdict === "no_fault" && (
           <Ways question={{ ...question, at: answer.window.until }} />
         )}
-        <Timeline answer={answer} question={pinned} />
+        <Timeline answer={answer} question={pinned(question, answer)} />
       </div>
+      {props.children}
       {answer.vertices.length > 0 && <Proof answer={answer} />}
     </>
   );

@@ -55,7 +55,7 @@ export const test = base.extend<{ watched: undefined }, { cluster: Cluster }>({
       });
       context.on("request", (request) => {
         const ours = cluster.nodes.some((node) => request.url().startsWith(`${node.url}/`));
-        if (!ours) faults.push(request.url());
+        if (!ours && !/^(file|data):/.test(request.url())) faults.push(request.url());
       });
       await use(undefined);
       expect(faults).toEqual([]);

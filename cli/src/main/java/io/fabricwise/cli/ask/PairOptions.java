@@ -19,7 +19,8 @@ final class PairOptions {
       arity = "0..*",
       paramLabel = "SRC DST",
       hideParamSyntax = true,
-      description = "Two racks, each as 17, rack 17, rack-17, its switch or an address in it.")
+      description =
+          "Two racks, each as 17, rack 17, rack-17, its switch, or an address in it such as 10.1.2.3 or 10.1.2.3:443.")
   List<String> words = new ArrayList<>();
 
   @Option(names = "--port", paramLabel = "N", description = "Only packets to this port.")

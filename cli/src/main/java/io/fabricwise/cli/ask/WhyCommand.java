@@ -19,10 +19,10 @@ import io.fabricwise.model.codec.BlankChecksum;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +70,12 @@ public final class WhyCommand implements Callable<Integer> {
       description = "Diagnose saved evidence, with no cluster.")
   @Nullable Path from;
 
+  @Option(
+      names = "--html",
+      paramLabel = "FILE",
+      description = "Also write a post-mortem that opens in any browser.")
+  @Nullable Path html;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     window.parameters.forEach(pair::put);
@@ -82,29 +88,50 @@ public final class WhyCommand implements Callable<Integer> {
       require(
           save == null && !pair.hasOptions(),
           "saved evidence holds its own question: give --from without other options");
-      return output.answer(diagnose(from), proof);
-    } else if (save != null) {
-      byte[] evidence = target.talk(any -> ClusterApi.await(any.get("evidence", pair.checked())));
-      PrivateFiles.write(save, evidence);
-      return output.answer(diagnose(evidence), proof);
+      Answer answer = diagnose(from);
+      int status = output.answer(answer, proof);
+      if (html != null) {
+        new PostMortem(answer, Map.of()).write(html);
+      }
+      return status;
     }
     Map<String, String> question = pair.checked();
-    return target.talk(
-        api -> {
-          Answer answer = Target.get(api, "why", question, Answer.class);
-          int status = output.answer(answer, proof);
-          if (!output.json && answer.verdict() == Verdict.NO_FAULT) {
-            showWays(api, question, answer.window().until());
-          }
-          return status;
-        });
+    return target.talk(api -> ask(api, question));
+  }
+
+  private int ask(ClusterApi api, Map<String, String> question)
+      throws IOException, InterruptedException {
+    Answer answer;
+    if (save == null) {
+      answer = Target.get(api, "why", question, Answer.class);
+    } else {
+      byte[] evidence = ClusterApi.await(api.get("evidence", question));
+      PrivateFiles.write(save, evidence);
+      answer = diagnose(evidence);
+    }
+    int status = output.answer(answer, proof);
+    if (!output.json && answer.verdict() == Verdict.NO_FAULT) {
+      showWays(api, waysOf(question, answer));
+    }
+    if (html != null) {
+      var report = new PostMortem(answer, question);
+      report.askAbout(api);
+      report.write(html);
+    }
+    return status;
+  }
+
+  /** The parameters of a trace of the same packets, at the end of the answer's window. */
+  static Map<String, String> waysOf(Map<String, String> question, Answer answer) {
+    Map<String, String> ways = new TreeMap<>(question);
+    ways.keySet().retainAll(QuestionParameters.OF_TRACE);
+    ways.put("at", answer.window().until().toString());
+    return ways;
   }
 
   /** An answer with no fault has no paths of its own. It stands without them. */
-  private static void showWays(ClusterApi api, Map<String, String> question, Instant end)
+  private static void showWays(ClusterApi api, Map<String, String> question)
       throws IOException, InterruptedException {
-    question.keySet().retainAll(QuestionParameters.OF_TRACE);
-    question.put("at", end.toString());
     PairTrace trace;
     try {
       trace = Target.get(api, "trace", question, PairTrace.class);

@@ -84,6 +84,8 @@ def check(site: Site, cleanup: ExitStack) -> None:
     )
     run_page(site, "install.md")
     done("a three-node cluster, and the demo")
+    run_page(site, "on-call.md")
+    done("the guide for on-call")
     run_page(site, "monitoring.md")
     prometheus = Prometheus(site)
     cleanup.callback(prometheus.stop)

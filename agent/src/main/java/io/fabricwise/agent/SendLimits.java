@@ -1,9 +1,9 @@
 package io.fabricwise.agent;
 
 import static io.fabricwise.model.Checks.check;
+import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
-import io.fabricwise.model.Baseline;
 
 /** The times and sizes by which lanes send. Times are in microseconds. */
 final class SendLimits {
@@ -28,8 +28,15 @@ final class SendLimits {
 
   static final long GIVE_UP_AFTER = 10 * SECOND;
 
-  /** A link that has not answered for this long says nothing of the delay: it is an outage. */
-  static final long DELAY_STALE_AFTER = 2 * SECOND;
+  /** A link's last round says nothing of the next after this long. */
+  static final long ROUND_STALE_AFTER = 2 * SECOND;
+
+  // How much longer than the way their frames may take. In a queue that both share, packets yield.
+  static final long MOST_QUEUE_OF_PACKETS = 250 * MILLISECOND;
+  static final long MOST_QUEUE_OF_COUNTS = 400 * MILLISECOND;
+
+  /** Slow replies that end sooner were held up by a pause. */
+  static final long QUEUE_STANDS_AFTER = SECOND;
 
   /** Counts and packets wait in memory for this long, so a cold start or a burst costs none. */
   static final long SHED_AFTER = 10 * SECOND;
@@ -41,8 +48,8 @@ final class SendLimits {
         "windows are in order");
     check(FRAME_BYTES <= MOST_WINDOW_BYTES, "a frame fits a window");
     check(MOST_PATIENCE < GIVE_UP_AFTER, "another node is tried before a frame is given up");
-    check(2 * Baseline.RISES_AFTER < SHED_AFTER, "a longer way must not pass for overload");
-    check(DELAY_STALE_AFTER < SHED_AFTER, "an outage must not pass for overload");
+    check(MOST_QUEUE_OF_PACKETS < MOST_QUEUE_OF_COUNTS, "packets give way before counts");
+    check(QUEUE_STANDS_AFTER < SHED_AFTER, "a burst must not pass for overload");
   }
 
   private SendLimits() {}

@@ -1,14 +1,12 @@
 package io.fabricwise.agent;
 
-import io.fabricwise.model.Priority;
 import io.fabricwise.model.StreamKind;
 import org.jspecify.annotations.Nullable;
 
-/** The delay of an agent's changes, and what gives way to them. */
+/** What gives way to an agent's changes. */
 final class Throttles {
-  final Delay delay = new Delay();
-  final Throttle counts = new Throttle(Priority.COUNTS, delay);
-  final Throttle packets = new Throttle(Priority.PACKETS, delay);
+  final Throttle counts = new Throttle(SendLimits.MOST_QUEUE_OF_COUNTS);
+  final Throttle packets = new Throttle(SendLimits.MOST_QUEUE_OF_PACKETS);
 
   /** Null for state, which gives way to nothing. */
   @Nullable Throttle of(StreamKind kind) {

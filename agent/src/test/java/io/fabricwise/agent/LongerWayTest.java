@@ -38,21 +38,32 @@ class LongerWayTest {
     assertThat(agent.isGivingWay()).isFalse();
   }
 
-  @Test
-  void roundsThatStaySlowAreStillOverload() {
+  @ParameterizedTest
+  @ValueSource(ints = {300, 900})
+  void norDoRoundsThatAreSlowHoweverLittleIsSent(int millis) {
     sendPacketsFor(2);
-    cluster.distanceMicros = 300 * Times.MILLISECOND;
-    sendPacketsFor(10);
-    cluster.distanceMicros = 0;
-    cluster.delayMicros = 300 * Times.MILLISECOND;
+    cluster.delayMicros = millis * Times.MILLISECOND;
 
     sendPacketsFor(40);
 
-    assertThat(agent.isGivingWay()).isTrue();
+    assertThat(agent.stats().droppedPackets()).isZero();
+    assertThat(agent.isGivingWay()).isFalse();
+    assertThat(agent.stats().memoryBytes()).isLessThan(4 << 20);
   }
 
   @Test
-  void andSoIsTheQueueOfTheAgentsOwnPacketsOnAThinLine() {
+  void norRecordersThatKeepPausing() {
+    for (int i = 0; i < 40; i++) {
+      cluster.delayMicros = random.nextInt(150, 700) * Times.MILLISECOND;
+      sendPacketsFor(1);
+    }
+
+    assertThat(agent.stats().droppedPackets()).isZero();
+    assertThat(agent.stats().memoryBytes()).isLessThan(4 << 20);
+  }
+
+  @Test
+  void packetsGiveWayToTheirOwnQueueOnAThinLine() {
     sendPacketsFor(2);
     cluster.uplink = FakeCluster.Uplink.withOneQueue(3000);
     sendPacketsFor(40);
@@ -64,6 +75,8 @@ class LongerWayTest {
     }
 
     assertThat(agent.takeAckMicros().getValueAtPercentile(50)).isLessThan(Times.SECOND);
+    assertThat(agent.isGivingWay()).isTrue();
+    assertThat(agent.stats().droppedPackets()).isPositive();
   }
 
   @Test

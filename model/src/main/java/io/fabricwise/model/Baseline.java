@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * far as every exchange and every echo has for a while. It falls at once.
  */
 public final class Baseline {
-  /** Short enough for a node and then its agents to adapt before any packet is shed. */
-  public static final long RISES_AFTER = 3 * SECOND;
+  private static final long RISES_AFTER = 3 * SECOND;
 
   /** Less is jitter, and nothing gives way to it. */
   private static final long LEAST_RISE = 20 * MILLISECOND;
@@ -79,13 +78,5 @@ public final class Baseline {
     } else if (rise != null) {
       rise.least = Math.min(rise.least, possible);
     }
-  }
-
-  /** Whether it will rise soon, unless something quicker is seen. */
-  public boolean isAboutToRise(long now) {
-    return rise != null
-        && rise.hasExchange
-        && rise.echoedAt - rise.beganAt >= RISES_AFTER / 3
-        && now - rise.beganAt < RISES_AFTER;
   }
 }

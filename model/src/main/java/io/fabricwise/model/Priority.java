@@ -3,15 +3,16 @@ package io.fabricwise.model;
 import static io.fabricwise.model.Times.MILLISECOND;
 
 /**
- * What gives way to state changes when the recorders cannot do everything, first to last. Agents
- * and nodes follow the same order, from the same measure: the <em>delay</em>, which is how much
- * longer than their {@link Baseline} the rounds of state changes take. See
- * journal/decisions/overload.md.
+ * What a node holds back for state changes when it cannot do everything, first to last. The measure
+ * is the <em>delay</em>, which is how much longer than their {@link Baseline} the rounds of state
+ * changes take. See journal/decisions/overload.md. Agents go by their own queues instead.
  */
 public enum Priority {
   /** Exports, backups, listings, and the copying of packets to a node that missed them. */
   BULK(60 * MILLISECOND),
+  /** Copies of packets that are needed, and of state that is not. */
   PACKETS(120 * MILLISECOND),
+  /** Copies of state that is needed. */
   COUNTS(250 * MILLISECOND),
   QUESTIONS(400 * MILLISECOND);
 

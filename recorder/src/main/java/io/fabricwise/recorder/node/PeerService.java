@@ -1,12 +1,15 @@
 package io.fabricwise.recorder.node;
 
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.streams.LoopQueue.Precedence;
 import io.fabricwise.recorder.streams.member.StreamNode;
+import io.fabricwise.recorder.streams.replica.FlatBatches;
 import io.fabricwise.wire.peer.Envelope;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Passes the peers' messages to the loop, and reads no further ahead than a few envelopes. */
@@ -25,6 +28,7 @@ final class PeerService {
   DirectCall.Receiver accept(DirectCall call) {
     var parser = new SlicingParser<>(Envelope.parser());
     AtomicInteger waiting = new AtomicInteger();
+    AtomicBoolean ofPackets = new AtomicBoolean();
     Runnable readOn = () -> call.setReading(waiting.get() < WINDOW);
     return message -> {
       Envelope envelope = parser.parse(message);
@@ -35,6 +39,7 @@ final class PeerService {
       readOn.run();
       pass(
           envelope,
+          ofPackets,
           () -> {
             if (waiting.decrementAndGet() == WINDOW / 2) {
               call.thread().execute(readOn);
@@ -43,16 +48,20 @@ final class PeerService {
     };
   }
 
-  private void pass(Envelope envelope, Runnable handled) {
+  /** A link keeps its order, so once it has brought packets, all that it brings waits with them. */
+  private void pass(Envelope envelope, AtomicBoolean ofPackets, Runnable handled) {
     String from = envelope.getFrom();
     List<PeerMessage> messages = new ArrayList<>(envelope.getMessagesList());
     messages.removeIf(each -> !node.isWellFormed(from, each));
     boolean pings = !messages.isEmpty();
     for (PeerMessage message : messages) {
       pings &= message.hasPing() || message.hasPong();
+      if (!ofPackets.get() && message.hasPropose()) {
+        ofPackets.set(new FlatBatches(message.getPropose()).kind(0) == StreamKind.PACKETS);
+      }
     }
-    Executor queue = pings ? loop::executeFirst : loop;
-    queue.execute(
+    loop.execute(
+        pings ? Precedence.FIRST : ofPackets.get() ? Precedence.PACKETS : Precedence.ORDINARY,
         () -> {
           messages.forEach(each -> node.receiveWellFormed(from, each));
           handled.run();

@@ -4,7 +4,6 @@ import static io.fabricwise.model.Checks.check;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
-import io.fabricwise.model.Priority;
 
 /**
  * When the protocol takes slowness for loss, in microseconds. Those called least grow with the
@@ -47,7 +46,6 @@ public final class Timeouts {
     check(LEAST_SILENCE >= 3 * PING_EVERY, "a lost ping or two must not kill a peer");
     check(MOST_LAG < ROUND, "a replica that becomes necessary must vote in time");
     check(ROUND < MOST_PATIENCE && MOST_PATIENCE < KEEP_BALLOT, "a ballot outlasts any round");
-    check(Priority.COUNTS.givesWayAt(MOST_LAG_FOR_PACKETS), "agents hold back before nodes refuse");
   }
 
   private Timeouts() {}

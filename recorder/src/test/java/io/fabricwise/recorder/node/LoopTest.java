@@ -3,6 +3,7 @@ package io.fabricwise.recorder.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fabricwise.recorder.streams.LoopQueue.Precedence;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,7 +17,7 @@ class LoopTest {
       for (int i = 0; i < 100; i++) {
         loop.execute(() -> order.add("proposal"));
       }
-      loop.executeFirst(() -> order.add("ping"));
+      loop.execute(Precedence.FIRST, () -> order.add("ping"));
 
       loop.start(() -> {}, () -> Long.MAX_VALUE, _ -> {});
 

@@ -4,7 +4,6 @@ import static io.fabricwise.model.Checks.check;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
-
 /** The times and sizes by which lanes send. Times are in microseconds. */
 final class SendLimits {
   static final int FRAME_BYTES = 512 << 10;

@@ -4,7 +4,6 @@ import static io.fabricwise.model.Checks.check;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
-
 /**
  * When the protocol takes slowness for loss, in microseconds. Those called least grow with the
  * rounds or the pings, up to {@link #MOST_PATIENCE}: a repair that is begun for something merely

@@ -32,7 +32,9 @@ class Recording:
                 event["t"] -= self.start
         self.hosts = {file.parent: self.samples(file) for file in sorted(self.folder.rglob("samples.jsonl"))}
         self.report = next((json.loads(file.read_text()) for file in self.folder.rglob("report.json")), {})
-        self.phases = self.find_phases(next(self.folder.rglob("scenario.yaml")).read_text())
+        scenario = next(self.folder.rglob("scenario.yaml")).read_text()
+        self.storms = [(float(at), float(over)) for at, over in re.findall(r"at: ([\d.]+), questions: \d+, over_s: ([\d.]+)", scenario)]
+        self.phases = self.find_phases(scenario)
 
     def named(self, host, name):
         return name if host == self.folder else f"{name}@{host.relative_to(self.folder).parts[0]}"
@@ -57,11 +59,11 @@ class Recording:
             phase.update(dict.fromkeys(range(int(float(at)), min(end, int(float(until)))), name))
 
         mark("warm-up", 0, WARM_UP_SECONDS)
-        for at in re.findall(r"at: ([\d.]+), questions:", scenario):
-            mark("storms", at, float(at) + STORM_SECONDS)
+        for at, _ in self.storms:
+            mark("storms", at, at + STORM_SECONDS)
         for at, until, kind in re.findall(r"at: ([\d.]+), until: ([\d.]+), kind: (kill|pause)", scenario):
             caught_up = self.report.get("catch_up_s")
-            settling = STORM_SECONDS * 2 if kind == "pause" else caught_up if isinstance(caught_up, float) else end
+            settling = STORM_SECONDS * 2 if kind == "pause" else caught_up if isinstance(caught_up, (int, float)) else end
             mark({"kill": "dead", "pause": "paused"}[kind], at, until)
             mark({"kill": "returning", "pause": "resumed"}[kind], until, float(until) + settling)
         phases = collections.defaultdict(set)

@@ -13,7 +13,8 @@ public enum Priority {
   BULK(60 * MILLISECOND),
   PACKETS(120 * MILLISECOND),
   COUNTS(250 * MILLISECOND),
-  QUESTIONS(400 * MILLISECOND);
+  /** They give way to a full queue, and never to a delay alone. */
+  QUESTIONS(Long.MAX_VALUE);
 
   /** Steep, so that each has given up nearly all before the next gives up anything. */
   private static final long HALVED_EVERY = 20 * MILLISECOND;

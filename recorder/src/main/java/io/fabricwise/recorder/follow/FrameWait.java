@@ -28,7 +28,7 @@ final class FrameWait {
     try {
       for (FrameReader home : all) {
         while (among.test(home) && home.heardAt() < writtenBefore - FeedLimits.TICK) {
-          long patience = home.heardAt() + FeedLimits.TAKEN_OVER_AFTER - now;
+          long patience = home.heardAt() + FeedLimits.FRAME_AWAITED_FOR - now;
           long left = TimeUnit.MICROSECONDS.toNanos(patience) - (System.nanoTime() - began);
           if (left <= 0) {
             break;

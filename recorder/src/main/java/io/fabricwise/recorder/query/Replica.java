@@ -40,6 +40,11 @@ interface Replica {
 
   CompletableFuture<DeviceNames> devices();
 
+  /** The cluster's time by that node, or 0. Its news of sweeps has been heard by then. */
+  default CompletableFuture<Long> clock() {
+    return CompletableFuture.completedFuture(0L);
+  }
+
   /**
    * Whether a replica first catches up from its peers, and how long it waits for those that are up.
    */

@@ -18,10 +18,12 @@ import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.DeviceNames;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +87,18 @@ class SlowPeerTest {
         .filteredOn(request -> request.refresh() == Replica.Refresh.PATIENT)
         .singleElement()
         .matches(request -> request.reads().equals(List.of(COUNTS)));
+  }
+
+  @Test
+  void howeverSlowThePeersHaveBeenAPlainReadIsHedgedWithinTensOfMilliseconds() {
+    Replicas replicas =
+        new Replicas(new FakeStreams(List.of("a"), () -> NOW, Set.of()), _ -> Replica.GONE);
+    for (int i = 0; i < 200; i++) {
+      replicas.learn(Duration.ofSeconds(1));
+    }
+
+    assertThat(replicas.hedgeAfter(1, false)).isLessThan(Duration.ofMillis(50));
+    assertThat(replicas.hedgeAfter(1, true)).isGreaterThan(Duration.ofMillis(400));
   }
 
   private Optional<Reason> unknown(Read<?> read) {

@@ -76,12 +76,17 @@ public final class ClockCheck {
     boolean answered = false;
     while (peerTime != 0 && !waiting.isEmpty() && waiting.element().takenAt() <= pingSentAt) {
       Waiter first = waiting.remove();
-      first.done().accept(peerTime - first.time() <= host.now() - first.takenAt() + MOST_BEHIND);
+      first.done().accept(agrees(first.time(), host.now() - first.takenAt(), peerTime));
       answered = true;
     }
     if (answered && !waiting.isEmpty()) {
       ping.run();
     }
+  }
+
+  /** Whether a time that was taken so long ago was the present, given a peer's since then. */
+  public static boolean agrees(long time, long ageMicros, long peerTime) {
+    return peerTime - time <= ageMicros + MOST_BEHIND;
   }
 
   public void tick() {

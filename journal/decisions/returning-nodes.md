@@ -18,6 +18,18 @@ Single runs of the tape on a shared machine, at half load.
 | A stream's older rows are indexed once, when a read needs them | Replay of copied blocks: 6.1 s, from 7.4 |
 | All three, on five nodes | State level after 18 s, from 51; packets after 27, from over 66. Worst p99 with another node paused: 97 ms, from 4,198 |
 
+## Serving before it has caught up
+
+Of a restart's 22 s, 15 went to a wait for the node to keep up, which under load always ran out. The wait guarded no answer: each read is checked device by device, and goes to the peers. It only kept questions off a slow node.
+
+| Option | Verdict |
+|---|---|
+| A shorter wait | The cold node would get a fifth of all questions just when it copies most |
+| `/serving` gives 200 while questions are still refused | A load balancer's questions would fail |
+| **Chosen:** it answers whoever has no other node, and the client says when it has one | The Java client and the commands pass over it for as long as it is far behind, not just for 15 s |
+
+An old or empty disk waits as before. Practice questions begin once the node no longer stands by.
+
 ## What failed
 
 - Replay on four threads gained nothing, except after a kill during catching up.

@@ -73,6 +73,11 @@ final class SteadyLoad implements AutoCloseable {
     return asking::unlock;
   }
 
+  RecordId lastAcknowledged() {
+    Device device = devices.getFirst();
+    return new RecordId(device.name(), device.incarnation(), device.acknowledgedSeq());
+  }
+
   /** Returns once every device has recorded something more, and nothing has failed so far. */
   void awaitProgress() {
     int wanted = rounds.get() + 3;

@@ -117,6 +117,19 @@ class SecondOpinionTest {
   }
 
   @Test
+  void onlyTheLastNodeThatIsLeftIsNotToldOfOthers() throws Exception {
+    HttpHandler standingBy =
+        exchange ->
+            (exchange.getRequestHeaders().containsKey(ClusterApi.OTHERS_HEADER)
+                    ? answer(503, Map.of("error", "catching up"))
+                    : answer(200, 1))
+                .handle(exchange);
+
+    assertThat(ask(serve(standingBy, answer(200, 2)))).isEqualTo("2");
+    assertThat(ask(serve(standingBy, standingBy))).isEqualTo("1");
+  }
+
+  @Test
   void linesWaitOnlyAMomentForANodeThatIsPaused() throws Exception {
     List<Long> heldMillis = new ArrayList<>();
     HttpHandler sound =

@@ -38,7 +38,7 @@ public final class ClusterSurvey implements Runnable {
   @Override
   public void run() {
     List<NodeStatus> nodes = node.nodes();
-    gauges.set("ready", "1 once this node serves", node.isReady() ? 1 : 0);
+    gauges.set("ready", "1 once this node serves", node.isServing() ? 1 : 0);
     gauges.set(
         "peer.up",
         "1 if this node hears the peer",

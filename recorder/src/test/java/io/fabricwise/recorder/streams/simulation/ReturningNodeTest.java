@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.streams.peers.Readiness;
+import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,9 +82,52 @@ class ReturningNodeTest extends Story {
     assertThat(time.now() - askedAt).isLessThan(MILLISECOND);
   }
 
-  /** It gets no copies until the filter is replaced. */
+  @Test
+  void anIntactDiskServesBeforeItHasCaughtUp() {
+    returnFarBehind();
+
+    assertThat(c.node().isServing()).isTrue();
+    assertThat(c.node().isStandingBy()).isTrue();
+    assertThat(isCertain(c)).isFalse();
+    assertThat(outcome(c.node().append(Batches.frame(List.of(entries(1, 1).build())))))
+        .extracting(FrameReply::getRefusalsCount)
+        .isEqualTo(0);
+  }
+
+  @Test
+  void anEmptyDiskDoesNot() {
+    returnFarBehind(c::wipe);
+
+    assertThat(c.node().isServing()).isFalse();
+  }
+
+  @Test
+  void norDoesAnOldOne() {
+    DiskImage old = c.disk.copy();
+    time.runFor(3 * SECOND);
+    returnFarBehind(() -> c.restore(old));
+
+    assertThat(c.node().isServing()).isFalse();
+  }
+
+  @Test
+  void itStandsByForAsLongAsItIsFarBehind() {
+    returnFarBehind();
+    time.runFor(30 * SECOND);
+    assertThat(c.node().isStandingBy()).isTrue();
+
+    cluster.network.filter = (_, _, message) -> message;
+    settle();
+    assertThat(c.node().isStandingBy()).isFalse();
+  }
+
   private void returnFarBehind() {
-    c.kill();
+    returnFarBehind(c::kill);
+  }
+
+  /** It gets no copies until the filter is replaced. */
+  private void returnFarBehind(Runnable fault) {
+    fault.run();
     for (int i = 0; i <= Readiness.FAR_BEHIND; i++) {
       save(a, Batches.batch("leaf-" + i, 1, entry(1)));
     }
@@ -91,6 +135,6 @@ class ReturningNodeTest extends Story {
     cluster.network.filter =
         (_, to, message) -> to.equals(c.name) && message.hasCopies() ? null : message;
     c.start();
-    time.runFor(3 * SECOND);
+    time.runFor(4 * SECOND);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.streams.peers.Readiness;
 import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,25 @@ class ReturningNodeTest extends Story {
     cluster.network.filter = (_, _, message) -> message;
     settle();
     assertThat(c.node().isStandingBy()).isFalse();
+  }
+
+  @Test
+  void andUntilItHasThePacketsToo() {
+    c.kill();
+    for (int i = 0; i <= Readiness.FAR_BEHIND; i++) {
+      save(a, Batches.batch("leaf-" + i, 1, Batches.packetBlock(T, 9)).setKind(Kind.KIND_PACKETS));
+    }
+    cluster.network.filter =
+        (_, to, message) -> to.equals(c.name) && message.hasCopies() ? null : message;
+    c.start();
+    time.runFor(20 * SECOND);
+
+    assertThat(c.node().isReady()).isTrue();
+    assertThat(a.node().standingBy()).containsExactly(c.name);
+
+    b.kill();
+    time.runFor(SECOND);
+    assertThat(a.node().standingBy()).as("it is needed").isEmpty();
   }
 
   private void returnFarBehind() {

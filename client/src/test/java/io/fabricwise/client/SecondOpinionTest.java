@@ -117,16 +117,21 @@ class SecondOpinionTest {
   }
 
   @Test
-  void onlyTheLastNodeThatIsLeftIsNotToldOfOthers() throws Exception {
-    HttpHandler standingBy =
-        exchange ->
-            (exchange.getRequestHeaders().containsKey(ClusterApi.OTHERS_HEADER)
-                    ? answer(503, Map.of("error", "catching up"))
-                    : answer(200, 1))
-                .handle(exchange);
+  void aNodeThatStandsByPassesAQuestionOn() throws Exception {
+    assertThat(ask(serve(standingBy(), answer(200, 2)))).isEqualTo("2");
+  }
 
-    assertThat(ask(serve(standingBy, answer(200, 2)))).isEqualTo("2");
-    assertThat(ask(serve(standingBy, standingBy))).isEqualTo("1");
+  @Test
+  void unlessItIsTheLastThatIsLeft() throws Exception {
+    assertThat(ask(serve(standingBy(), standingBy()))).isEqualTo("1");
+  }
+
+  private HttpHandler standingBy() {
+    return exchange ->
+        (exchange.getRequestHeaders().containsKey(ClusterApi.OTHERS_HEADER)
+                ? answer(503, Map.of("error", "catching up"))
+                : answer(200, 1))
+            .handle(exchange);
   }
 
   @Test

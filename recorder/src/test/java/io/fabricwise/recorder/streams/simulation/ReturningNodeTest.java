@@ -126,7 +126,11 @@ class ReturningNodeTest extends Story {
   void andUntilItHasThePacketsToo() {
     c.kill();
     for (int i = 0; i <= Readiness.FAR_BEHIND; i++) {
-      save(a, Batches.batch("leaf-" + i, 1, Batches.packetBlock(T, 9)).setKind(Kind.KIND_PACKETS).setBegan(T));
+      save(
+          a,
+          Batches.batch("leaf-" + i, 1, Batches.packetBlock(T, 9))
+              .setKind(Kind.KIND_PACKETS)
+              .setBegan(T));
     }
     cluster.network.filter =
         (_, to, message) -> to.equals(c.name) && message.hasCopies() ? null : message;

@@ -54,14 +54,17 @@ final class PeerService {
     List<PeerMessage> messages = new ArrayList<>(envelope.getMessagesList());
     messages.removeIf(each -> !node.isWellFormed(from, each));
     boolean pings = !messages.isEmpty();
+    boolean repair = pings;
     for (PeerMessage message : messages) {
       pings &= message.hasPing() || message.hasPong();
+      repair &= message.hasFetch() || message.hasCopies() || message.getHeads().getTrustCount() > 0;
       if (!ofPackets.get() && message.hasPropose()) {
         ofPackets.set(new FlatBatches(message.getPropose()).kind(0) == StreamKind.PACKETS);
       }
     }
+    Precedence ofRounds = ofPackets.get() ? Precedence.PACKETS : Precedence.ORDINARY;
     loop.execute(
-        pings ? Precedence.FIRST : ofPackets.get() ? Precedence.PACKETS : Precedence.ORDINARY,
+        pings ? Precedence.FIRST : repair ? Precedence.COPIES : ofRounds,
         () -> {
           messages.forEach(each -> node.receiveWellFormed(from, each));
           handled.run();

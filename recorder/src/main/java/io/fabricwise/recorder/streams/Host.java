@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param diskStamp differs in a copy of the data folder that was made file by file. Never 0
  * @param loop runs the protocol's tasks one at a time, in order; any thread may hand it one
  * @param loopForPackets the same, as {@link LoopQueue.Precedence#PACKETS}
+ * @param loopForCopies the same, as {@link LoopQueue.Precedence#COPIES}
  * @param reader runs the reads that may wait for the disk, away from the loop
  */
 public record Host(
@@ -27,6 +28,7 @@ public record Host(
     RandomGenerator random,
     Executor loop,
     Executor loopForPackets,
+    Executor loopForCopies,
     Executor reader) {
 
   public long now() {

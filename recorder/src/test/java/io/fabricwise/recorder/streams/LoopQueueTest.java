@@ -27,4 +27,16 @@ class LoopQueueTest {
 
     assertThat(order).hasToString("!pcccpcccpcppp");
   }
+
+  @Test
+  void copiesGoAheadForHalfOfIt() {
+    add(3, Precedence.ORDINARY, 'c');
+    add(5, Precedence.COPIES, 'r');
+
+    while (queue.runNext()) {
+      // As above.
+    }
+
+    assertThat(order).hasToString("rcrcrcrr");
+  }
 }

@@ -94,7 +94,7 @@ public final class Supplies {
     Runnable read =
         () -> {
           Copies.Builder copies = finish(fetch, begun);
-          host.loop().execute(() -> send(from, copies));
+          host.loopForCopies().execute(() -> send(from, copies));
         };
     // The asker may count a lock as this node's vote.
     if (fetch.getStreamsList().stream().anyMatch(each -> each.getRank() == Rank.RANK_LOCKED)) {

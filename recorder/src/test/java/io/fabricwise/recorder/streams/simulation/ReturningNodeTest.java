@@ -4,6 +4,9 @@ import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.Device;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.streams.peers.Readiness;
 import io.fabricwise.wire.FrameReply;
@@ -12,6 +15,8 @@ import io.fabricwise.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A node that is back but behind costs its peers only the copying. */
@@ -97,7 +102,7 @@ class ReturningNodeTest extends Story {
 
   @Test
   void anEmptyDiskDoesNot() {
-    returnFarBehind(c::wipe);
+    returnFarBehind(c::wipe, c);
 
     assertThat(c.node().isServing()).isFalse();
   }
@@ -106,7 +111,7 @@ class ReturningNodeTest extends Story {
   void norDoesAnOldOne() {
     DiskImage old = c.disk.copy();
     time.runFor(3 * SECOND);
-    returnFarBehind(() -> c.restore(old));
+    returnFarBehind(() -> c.restore(old), c);
 
     assertThat(c.node().isServing()).isFalse();
   }
@@ -145,20 +150,87 @@ class ReturningNodeTest extends Story {
     assertThat(a.node().standingBy()).as("it is needed").isEmpty();
   }
 
+  @Test
+  void copiesDoNotWaitBehindTheRoundsOfBusyNodes() {
+    c.kill();
+    ByteString large = Batches.record(T, "x".repeat(60_000));
+    for (int seq = 1; seq <= 300; seq++) {
+      save(a, Batches.batch(DEVICE, seq, large).setClaimed(true));
+    }
+    c.start();
+    for (Machine machine : cluster.machines) {
+      machine.slowBy(MILLISECOND, 0);
+      IntStream.range(0, 200).forEach(_ -> keepBusy(machine));
+    }
+
+    time.runFor(5 * SECOND);
+
+    assertThat(shown(c)).hasSize(300);
+  }
+
+  private static void keepBusy(Machine machine) {
+    machine.inProcess(_ -> keepBusy(machine));
+  }
+
+  @Test
+  void agentsSendItNoBatches() {
+    returnFarBehind(a::kill, a);
+    List<FrameReply> refusals = new ArrayList<>();
+    cluster.onReply =
+        reply -> {
+          if (reply.getRefusalsCount() > 0) {
+            refusals.add(reply);
+          }
+        };
+    Agent agent = agent();
+    time.runFor(SECOND);
+    Device device = open(agent);
+    for (int i = 0; i < 50; i++) {
+      device.insert(tuple(i), null);
+      time.runFor(100 * MILLISECOND);
+    }
+
+    assertThat(device.acknowledgedSeq()).isEqualTo(device.lastSeq());
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void aFrameThatWaitedOutAPauseIsNotProposed() {
+    c.pause();
+    time.runFor(3 * SECOND);
+    CompletableFuture<FrameReply> reply = new CompletableFuture<>();
+
+    // As on a network thread, which wakes before the loop has seen the pause.
+    c.node().take(Batches.frame(List.of(entries(1, 1).build())), reply::complete);
+
+    assertThat(reply).isCompletedWithValueMatching(FrameReply::getStandingBy);
+  }
+
+  @Test
+  void whileAThirdIsDownItFirstCopiesWhatAPeersCheckWaitsFor() {
+    returnFarBehind();
+    b.kill();
+    time.runFor(SECOND);
+    cluster.network.filter =
+        (_, _, message) -> message.getCopies().getCopiesCount() > 1 ? null : message;
+
+    assertThat(outcome(cluster.isCertain(a, "leaf-40"))).isTrue();
+  }
+
   private void returnFarBehind() {
-    returnFarBehind(c::kill);
+    returnFarBehind(c::kill, c);
   }
 
   /** It gets no copies until the filter is replaced. */
-  private void returnFarBehind(Runnable fault) {
+  private void returnFarBehind(Runnable fault, Machine victim) {
     fault.run();
     for (int i = 0; i <= Readiness.FAR_BEHIND; i++) {
-      save(a, Batches.batch("leaf-" + i, 1, entry(1)));
+      save(b, Batches.batch("leaf-" + i, 1, entry(1)));
     }
     time.runFor(5 * SECOND);
     cluster.network.filter =
-        (_, to, message) -> to.equals(c.name) && message.hasCopies() ? null : message;
-    c.start();
+        (_, to, message) -> to.equals(victim.name) && message.hasCopies() ? null : message;
+    victim.start();
     time.runFor(4 * SECOND);
   }
 }

@@ -39,6 +39,9 @@ final class SimulatedCluster {
   /** The shards that those disks held. */
   final Set<Integer> shardsThatLostADisk = new HashSet<>();
 
+  /** Sees each reply to a frame. */
+  Consumer<FrameReply> onReply = _ -> {};
+
   final MapChanges changes;
   final Checkers checkers = new Checkers(this);
   final FakeNetwork network;
@@ -99,6 +102,7 @@ final class SimulatedCluster {
         frame,
         reply -> {
           checkers.replied(frame, reply);
+          this.onReply.accept(reply);
           onReply.accept(reply);
         });
   }

@@ -39,6 +39,8 @@ class ReturnTest {
         } finally {
           cluster.resume("recorder-1");
         }
+        // A node that has just thawed still says what it did before.
+        load.awaitProgress();
         awaitAllUp(folder);
 
         cluster.kill("recorder-2");

@@ -6,8 +6,9 @@ import java.util.function.LongSupplier;
 
 /**
  * The tasks that wait for the protocol's thread, by class. Any thread may add one, and each class
- * keeps its order. Packets and copies have all the time that the rest leaves, and otherwise a quarter and a half: the
- * batches of changes shrink until they fill any loop, so strict precedence would starve them.
+ * keeps its order. Packets and copies have all the time that the rest leaves, and otherwise a
+ * quarter and a half: the batches of changes shrink until they fill any loop, so strict precedence
+ * would starve them.
  */
 public final class LoopQueue {
   public enum Precedence {
@@ -68,7 +69,10 @@ public final class LoopQueue {
   }
 
   public boolean isEmpty() {
-    return first.isEmpty() && ordinary.isEmpty() && packets.tasks.isEmpty() && copies.tasks.isEmpty();
+    return first.isEmpty()
+        && ordinary.isEmpty()
+        && packets.tasks.isEmpty()
+        && copies.tasks.isEmpty();
   }
 
   /** Counts them one by one. */

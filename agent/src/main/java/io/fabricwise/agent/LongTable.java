@@ -53,6 +53,16 @@ final class LongTable {
     }
   }
 
+  /** Returns an empty table with room for as many: this one, unless it is far too large. */
+  LongTable clear() {
+    if (cells.length > 32 * size) {
+      return new LongTable(size);
+    }
+    Arrays.fill(cells, 0);
+    size = 0;
+    return this;
+  }
+
   int size() {
     return size;
   }

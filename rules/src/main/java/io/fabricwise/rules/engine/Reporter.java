@@ -1,7 +1,9 @@
 package io.fabricwise.rules.engine;
 
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Puts a change and its causes into the form that the listener takes. */
 final class Reporter<H> {
   private final Listener<H> listener;
+  private @Nullable Table<H> lastTable;
+  private Value[] lastHead = {};
+  private @Nullable Tuple lastTuple;
 
   Reporter(Listener<H> listener) {
     this.listener = listener;
@@ -32,7 +37,7 @@ final class Reporter<H> {
         rule.owner,
         rule.name(),
         head[0].toString(),
-        rule.table.declaration.tuple(head),
+        tuple(rule.table, head),
         causes instanceof List<H> list ? list : List.copyOf(causes));
   }
 
@@ -41,7 +46,19 @@ final class Reporter<H> {
         rule.owner,
         rule.name(),
         head[0].toString(),
-        rule.table.declaration.tuple(head),
+        tuple(rule.table, head),
         List.of(killer, rule.handle()));
+  }
+
+  /** A fan-out gives one device after another the same tuple, and they share it. */
+  private Tuple tuple(Table<H> table, Value[] head) {
+    if (lastTuple == null
+        || table != lastTable
+        || !Arrays.equals(head, 1, head.length, lastHead, 1, lastHead.length)) {
+      lastTable = table;
+      lastHead = head;
+      lastTuple = table.declaration.tuple(head);
+    }
+    return lastTuple;
   }
 }

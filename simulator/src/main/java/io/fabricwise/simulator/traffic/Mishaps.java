@@ -92,6 +92,11 @@ final class Mishaps {
     return false;
   }
 
+  /** Whether any packet can vanish. */
+  boolean mayLose() {
+    return !drops.isEmpty() || scenario.traffic().backgroundLoss() > 0;
+  }
+
   /** The chance that a packet of the journey's flow vanishes at this hop. */
   double lossAt(Journey journey, int hop, double seconds) {
     double background = scenario.traffic().backgroundLoss();

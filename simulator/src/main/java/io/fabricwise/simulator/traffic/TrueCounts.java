@@ -1,10 +1,9 @@
 package io.fabricwise.simulator.traffic;
 
-import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +31,13 @@ public final class TrueCounts {
 
   /** One pair's counts in one interval. */
   static final class Counter {
+    private final long from;
     private final long to;
     private final Map<Drop, Long> lost = new LinkedHashMap<>();
     private long sent;
 
-    private Counter(long to) {
+    private Counter(long from, long to) {
+      this.from = from;
       this.to = to;
     }
 
@@ -62,7 +63,7 @@ public final class TrueCounts {
       }
     }
 
-    private synchronized Interval read(long from) {
+    private synchronized Interval read() {
       return new Interval(
           from,
           to,
@@ -71,8 +72,29 @@ public final class TrueCounts {
     }
   }
 
-  /** By pair, then by the start of the interval. Each inner map is its own lock. */
-  private final Long2ObjectMap<Map<Long, Counter>> pairs = new Long2ObjectOpenHashMap<>();
+  /** One pair's counters. */
+  private static final class Series {
+    private final Map<Long, Counter> byStart = new TreeMap<>();
+    private volatile @Nullable Counter latest;
+
+    Counter counter(long from, long to) {
+      Counter counter = latest;
+      return counter != null && counter.from == from ? counter : find(from, to);
+    }
+
+    private synchronized Counter find(long from, long to) {
+      Counter counter = byStart.computeIfAbsent(from, _ -> new Counter(from, to));
+      latest = counter;
+      return counter;
+    }
+
+    synchronized List<Interval> read() {
+      return byStart.values().stream().map(Counter::read).toList();
+    }
+  }
+
+  /** By destination, then source. Flows come by destination, so each finds its map in the cache. */
+  private final Int2ObjectMap<Int2ObjectMap<Series>> pairs = new Int2ObjectOpenHashMap<>();
 
   TrueCounts(Set<RackPair> scripted) {
     include(scripted);
@@ -80,30 +102,27 @@ public final class TrueCounts {
 
   /** Counts these as it does the scripted ones. Only before any packet is sent. */
   public void include(Set<RackPair> more) {
-    more.forEach(pair -> pairs.put(BlockHeader.key(pair), new TreeMap<>()));
+    more.forEach(
+        pair ->
+            pairs
+                .computeIfAbsent(pair.dst(), _ -> new Int2ObjectOpenHashMap<>())
+                .put(pair.src(), new Series()));
+  }
+
+  private @Nullable Series series(RackPair pair) {
+    Int2ObjectMap<Series> bySource = pairs.get(pair.dst());
+    return bySource == null ? null : bySource.get(pair.src());
   }
 
   /** Null if the pair is not scripted. */
   @Nullable Counter counter(RackPair pair, long from, long to) {
-    Map<Long, Counter> intervals = pairs.get(BlockHeader.key(pair));
-    if (intervals == null) {
-      return null;
-    }
-    synchronized (intervals) {
-      return intervals.computeIfAbsent(from, _ -> new Counter(to));
-    }
+    Series series = series(pair);
+    return series == null ? null : series.counter(from, to);
   }
 
   /** In order of time. Empty if the pair is not scripted. */
   public List<Interval> of(RackPair pair) {
-    Map<Long, Counter> intervals = pairs.get(BlockHeader.key(pair));
-    if (intervals == null) {
-      return List.of();
-    }
-    synchronized (intervals) {
-      return intervals.entrySet().stream()
-          .map(each -> each.getValue().read(each.getKey()))
-          .toList();
-    }
+    Series series = series(pair);
+    return series == null ? List.of() : series.read();
   }
 }

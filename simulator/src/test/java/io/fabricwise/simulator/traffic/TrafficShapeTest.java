@@ -40,9 +40,11 @@ class TrafficShapeTest {
     }
   }
 
-  @Test
-  void packetsHaveTheStatedShape() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void packetsHaveTheStatedShape(boolean replayed) {
     var shape = new TrainShape(random);
+    TrainTape tape = replayed ? new TrainTape(random) : null;
     var train = new Train();
     int flows = 100_000;
     double packets = 0;
@@ -51,8 +53,10 @@ class TrafficShapeTest {
     double shortGaps = 0;
     double jumps = 0;
     for (int flow = 0; flow < flows; flow++) {
-      int size = shape.packets();
-      shape.fill(train, 0, size, size);
+      int size = tape == null ? shape.packets() : train.copy(tape.at(flow), 0).size();
+      if (tape == null) {
+        shape.fill(train, 0, size, size);
+      }
       assertThat(train.time(size - 1)).isLessThan(Times.SECOND);
       for (int i = 0; i < size; i++) {
         packets++;

@@ -4,6 +4,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.simulator.hosts.Codec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -34,6 +35,13 @@ public record TableChange(
   TableChange after(RecordId trigger) {
     List<RecordId> all = Stream.concat(Stream.of(trigger), causes.stream()).distinct().toList();
     return new TableChange(app, rule, device, tuple, all, install);
+  }
+
+  /** Once its causes have ids. Views of them would be cold by the time that a switch reads them. */
+  TableChange asSent() {
+    RecordId[] ids = new RecordId[causes.size()];
+    Arrays.setAll(ids, causes::get);
+    return new TableChange(app, rule, device, tuple, Arrays.asList(ids), install);
   }
 
   /** A place in a switch's tables. */

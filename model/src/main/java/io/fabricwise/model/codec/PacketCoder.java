@@ -63,16 +63,19 @@ final class PacketCoder {
       int notUsual = -(length ^ usualLength) >>> 31;
       int neither = notUsual & -(length ^ nextUsualLength) >>> 31;
       int lengthClass = notUsual + neither + (neither & (2047 - length) >>> 31);
-      int kind = (32 - Integer.numberOfLeadingZeros(gap)) | lengthClass << PacketBlock.LENGTH_SHIFT;
-      word |= ((gap & ~(1 << gapBits)) | (long) (length & -neither) << gapBits) << bits;
-      bits += gapBits + (LENGTH_BITS >>> 8 * lengthClass & 0xFF);
+      int kind =
+          (32 - Integer.numberOfLeadingZeros(gap)) | (lengthClass << PacketBlock.LENGTH_SHIFT);
+      long belowTopBit = gap & ~(1 << gapBits);
+      word |= (belowTopBit | ((long) (length & -neither) << gapBits)) << bits;
+      bits += gapBits + ((LENGTH_BITS >>> (8 * lengthClass)) & 0xFF);
       int idStep = (train.ipId(i) - ipId) & 0xFFFF;
       ipId = train.ipId(i);
       if (idStep != step) {
         kind |= PacketBlock.ID_JUMPS;
         Bits.setWord(target, at, word);
         at += bits >>> 3;
-        word = word >>> (bits & ~7) | ((long) idStep << 7 | Bits.width(idStep)) << (bits & 7);
+        word >>>= bits & ~7;
+        word |= (((long) idStep << 7) | Bits.width(idStep)) << (bits & 7);
         bits = (bits & 7) + Bits.width(idStep) + 7;
       }
       Bits.setWord(target, at, word);

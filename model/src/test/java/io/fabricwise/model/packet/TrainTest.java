@@ -27,11 +27,11 @@ class TrainTest {
   void timesCanBeReadInAnyOrder() {
     Train train = new Train();
     for (int i = 0; i < 6; i++) {
-      train.add(i * 30 * Times.MINUTE + 1, 66, i);
+      train.add(i * 30L * Times.MINUTE + 1, 66, i);
     }
 
     for (int i : new int[] {3, 5, 1, 4, 0, 2, 2}) {
-      assertThat(train.time(i)).isEqualTo(i * 30 * Times.MINUTE + 1);
+      assertThat(train.time(i)).isEqualTo(i * 30L * Times.MINUTE + 1);
     }
     assertThat(train.clear().add(1, 66, 0).add(3, 66, 1).add(7, 66, 2).time(1)).isEqualTo(3);
   }

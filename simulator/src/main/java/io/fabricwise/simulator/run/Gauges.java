@@ -36,6 +36,7 @@ final class Gauges {
       List<Boolean> backedUp,
       List<Boolean> givingWay,
       double trafficLagSeconds,
+      double longestCrossingSeconds,
       double changeLagSeconds,
       double stepLagSeconds,
       List<Span> lateSteps) {}
@@ -91,6 +92,7 @@ final class Gauges {
                 playback.backedUp(),
                 simulation.agents.all().stream().map(Agent::isGivingWay).toList(),
                 playback.trafficLagSeconds(),
+                simulation.traffic.longestCrossingSeconds(),
                 playback.changeLagSeconds(),
                 playback.lateSteps.mostSeconds(),
                 playback.lateSteps.spans()));

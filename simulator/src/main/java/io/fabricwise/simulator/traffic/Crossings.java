@@ -9,11 +9,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The trains that pass between this share and the others.
@@ -31,26 +28,29 @@ public final class Crossings {
   private final DataPlane network;
   private final Courier<byte[]> courier;
 
-  /** Senders wait for old intervals to close, which bounds this. */
-  private final Queue<byte[]> arrived = new ConcurrentLinkedQueue<>();
-
+  private final ArrivalQueues arrived = new ArrivalQueues();
   private final NavigableMap<Long, LongAdder> underWay = new ConcurrentSkipListMap<>();
 
   Crossings(DataPlane network) {
     this.network = network;
     courier = new Courier<>(network.hosts(), TRAINS, BUNDLES_PER_PARCEL);
-    network.hosts().obey(TRAINS, arrived::addAll);
+    network.hosts().obey(TRAINS, bundles -> bundles.forEach(arrived::add));
   }
 
-  /** One thread's trains on their way out, bundled by share. */
+  /** One thread's trains on their way out, bundled by share and by the queue there. */
   final class Departures {
     private final Int2ObjectMap<Wire.Out> bundles = new Int2ObjectOpenHashMap<>();
 
-    void add(Journey journey, long sentAt, long packets) {
+    void add(Journey journey, long sentAt, long packets, int onTape) {
       int share = network.shareOf(journey.nextSwitch());
-      Wire.Out bundle = bundles.computeIfAbsent(share, _ -> new Wire.Out());
+      int queue = ArrivalQueues.queueOf(journey.pair().dst());
+      Wire.Out bundle = bundles.computeIfAbsent(share << Byte.SIZE | queue, _ -> new Wire.Out());
+      if (bundle.size() == 0) {
+        bundle.unsigned(queue);
+      }
       bundle.unsigned(sentAt);
       bundle.unsigned(packets);
+      bundle.signed(onTape);
       journey.writeTo(bundle);
       if (bundle.size() >= BUNDLE_BYTES) {
         send(share, bundle);
@@ -58,7 +58,9 @@ public final class Crossings {
     }
 
     void send() {
-      bundles.int2ObjectEntrySet().forEach(each -> send(each.getIntKey(), each.getValue()));
+      bundles
+          .int2ObjectEntrySet()
+          .forEach(each -> send(each.getIntKey() >> Byte.SIZE, each.getValue()));
     }
 
     private void send(int share, Wire.Out bundle) {
@@ -69,31 +71,34 @@ public final class Crossings {
     }
   }
 
-  /** The trains of one bundle that has arrived. */
-  static final class Arrivals {
-    private final Wire.In bundle;
+  /** The trains that one of so many threads takes on. */
+  final class Arrivals {
+    private final ArrivalQueues.Taker taker;
+    private Wire.In bundle = new Wire.In(new byte[0]);
     long sentAt;
     long packets;
+    int onTape;
 
-    private Arrivals(byte[] bytes) {
-      bundle = new Wire.In(bytes);
+    Arrivals(int thread, int threads) {
+      taker = arrived.new Taker(thread, threads);
     }
 
     /** Puts the next train into the journey, or returns false. */
     boolean next(Journey journey) {
       if (bundle.remaining() == 0) {
-        return false;
+        byte[] bytes = taker.poll();
+        if (bytes == null) {
+          return false;
+        }
+        bundle = new Wire.In(bytes);
+        var _ = bundle.unsigned();
       }
       sentAt = bundle.unsigned();
       packets = bundle.unsigned();
+      onTape = (int) bundle.signed();
       journey.resume(bundle);
       return true;
     }
-  }
-
-  @Nullable Arrivals poll() {
-    byte[] bundle = arrived.poll();
-    return bundle == null ? null : new Arrivals(bundle);
   }
 
   /** Waits until all that was sent has arrived. */

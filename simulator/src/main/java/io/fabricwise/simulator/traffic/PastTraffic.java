@@ -76,10 +76,8 @@ final class PastTraffic {
 
   /** Takes on the flows that have arrived. Returns how many have left since the last call. */
   long carry() {
-    for (Crossings.Arrivals flows; (flows = crossings.poll()) != null; ) {
-      while (flows.next(journey)) {
-        count(journey.pair(), journey.finish(), flows.packets);
-      }
+    for (var flows = crossings.new Arrivals(0, 1); flows.next(journey); ) {
+      count(journey.pair(), journey.finish(), flows.packets);
     }
     departures.send();
     crossings.flush();
@@ -118,7 +116,7 @@ final class PastTraffic {
       truth.onEnd(journey, left);
     }
     if (left > 0 && journey.goesOn()) {
-      departures.add(journey, from, left);
+      departures.add(journey, from, left, TrainTape.NOWHERE);
       departed++;
     }
   }

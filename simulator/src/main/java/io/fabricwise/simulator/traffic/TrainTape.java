@@ -18,6 +18,9 @@ final class TrainTape {
   /** Up to this many packets a second, drawing each afresh costs a hundredth of a core. */
   static final double WORTHWHILE_PER_SECOND = 1e6;
 
+  /** The place of a train that is not on the tape. */
+  static final int NOWHERE = -1;
+
   private static final int SIZES_DRAWN_FOR_EACH = 32;
 
   /** Each lies in the second from time 0. */

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bundles of trains that have come from other shares, in queues by destination. Each thread has its
- * own queues, and so keeps its racks' tables and packet buffers in its own cache. A queue that grows
- * long is every thread's, so that neither the busiest pair nor a stalled thread holds up the rest.
+ * own queues, and so keeps its racks' tables and packet buffers in its own cache. A queue that
+ * grows long is every thread's, so that neither the busiest pair nor a stalled thread holds up the
+ * rest.
  */
 final class ArrivalQueues {
   /** Most numbers of threads divide it. */

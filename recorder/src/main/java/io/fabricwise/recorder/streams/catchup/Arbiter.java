@@ -76,10 +76,12 @@ public final class Arbiter {
         return false;
       }
     }
-    if (!standing.mayHaveWon(peer, id, copy.getRank())) {
-      return false;
-    } else if (replica.dropTentative(device)) {
+    boolean mayHaveWon = standing.mayHaveWon(peer, id, copy.getRank());
+    if ((mayHaveWon || standing.mayHaveWonBeforeASnapshot(peer, id, copy.getRank()))
+        && replica.dropTentative(device)) {
       term.withdrawVotes(device);
+    } else if (!mayHaveWon) {
+      return false;
     } else if (copy.getRank() == Rank.RANK_FIRM) {
       long latest = standing.latestLockOwed(device);
       List.copyOf(replica.logsOf(device)).forEach(log -> confirmLocks(log, latest));

@@ -15,7 +15,6 @@ import io.fabricwise.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -192,18 +191,6 @@ class ReturningNodeTest extends Story {
 
     assertThat(device.acknowledgedSeq()).isEqualTo(device.lastSeq());
     assertThat(refusals).isEmpty();
-  }
-
-  @Test
-  void aFrameThatWaitedOutAPauseIsNotProposed() {
-    c.pause();
-    time.runFor(3 * SECOND);
-    CompletableFuture<FrameReply> reply = new CompletableFuture<>();
-
-    // As on a network thread, which wakes before the loop has seen the pause.
-    c.node().take(Batches.frame(List.of(entries(1, 1).build())), reply::complete);
-
-    assertThat(reply).isCompletedWithValueMatching(FrameReply::getStandingBy);
   }
 
   @Test

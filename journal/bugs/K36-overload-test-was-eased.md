@@ -21,4 +21,6 @@ Each wait is the changes' p99 from 3 to 8 s after the death, in simulated time. 
 [C71](C71-repairs-of-packets-hold-up-changes.md) has the earlier work on it. No test measures the first 3 s after the death.
 A slow node and a death are two faults, so P29 does not demand the second.
 
+**Later.** The first of the two passes since [copies go ahead of rounds](../decisions/returning-nodes.md).
+
 **Cost.** The five cases took 22 s on a busy machine.

@@ -30,6 +30,18 @@ Of a restart's 22 s, 15 went to a wait for the node to keep up, which under load
 
 An old or empty disk waits as before. Practice questions begin once the node no longer stands by.
 
+## What else reached it
+
+A profile of the returned node in `oncall.yaml` showed no copying at all for ten seconds after it listened. Its cores went to its peers' hedged reads and to questions, which it took whenever no peer said that it had caught up.
+
+- Pings now say whether a node *stands by*, and whether it has *settled*. One that stands by is sent no reads, and a settled peer counts as serving even while it has something to copy.
+- It stands by until it has the packets too, and copies those like state. Before, it took agents once state was level, and its own cold rounds then throttled its packets to 64 KiB/s.
+- Replies tell the agents. They had tried it again and again: 300 to 4,000 refused batches a second, each a retry.
+- A fetch takes five turns on two protocol threads, and the next waits for it. Behind the rounds of a busy node it moved a few megabytes a second, so a replica that fell behind stayed there. Fetches and copies now go ahead, for up to half of the thread.
+
+The first patch had left a fault. While a third node was down, a check found the returning node to be no witness, and gave up at once. Now it waits, and that node copies the device first.
+The new timing also uncovered [L3100](../bugs/L3100-snapshot-votes-against-its-lock.md).
+
 ## What failed
 
 - Replay on four threads gained nothing, except after a kill during catching up.

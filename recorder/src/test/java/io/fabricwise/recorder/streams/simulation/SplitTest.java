@@ -56,7 +56,10 @@ class SplitTest extends Story {
     split(endOnB, endOnTheOthers, true);
 
     for (Machine restarted : List.of(b, a, c)) {
+      Confirmed confirmed = restarted.log(STREAM).confirmed;
       restarted.kill();
+      // As in diverge. A node that had lost it would give its version up, and end the split.
+      restarted.disk.logs.get(STREAM).confirmed = confirmed;
       time.runFor(5 * SECOND);
       restarted.start();
       List<Machine> others = cluster.machines.stream().filter(each -> each != restarted).toList();

@@ -27,3 +27,8 @@ These are means, before the fixes of W9001 to W9043 and K10 were merged. With th
 ## Limits
 
 A round here is any call of the history. A recorder answers most of those from the feed's memory, which the test lacks, so they are far more than its rounds to peers. Reads that are only run again after a batch was fetched count as rounds, and not as restarts. Only `why` is pinned.
+
+## Through the feed
+
+These pins missed K10's reads of 186 whole tables: their index is always level, and a table counts as one read. `FedAnswersTest` plays the same scenario into a real store, and asks through the real frames, index, tables and slices.
+A question takes 3.63 rounds and 132 records with a level feed, and 3.57 and 132 with marks a second late. It has limits on the means and no line for each question, since what the caches hold depends on all earlier questions.

@@ -18,3 +18,19 @@ The changes were not timed one by one.
 A credential is still a flood once its queue takes 6 s. That is a full queue, and a storm that waits so long has missed its target anyway.
 
 The feed's frames could not replace the ping. A node that has been frozen first reads the frames that were waiting for it, whose times agree with its own.
+
+## Checks while replication is stuck
+
+At full load on five machines, with one dead, a question made 12 checks that each ran to their limit of 500 ms, and 95% were refused. Now:
+
+- A live device's stopped mark is compared across replicas, which asks nothing of the replication thread.
+- A gap that the writer stated inside its last incarnation is not checked. Overload states many, and each read that touched one had a check.
+- On a live fabric, the absence of samples is taken from the feed for any window.
+- After one check has timed out, a request makes only those without which it has no result, for 5 s.
+
+I also tried to believe the home about gaps between incarnations. `CopyOrStoreTest.norJustAfterALateSpool` failed: for a tick after a late spool, an answer was needlessly incomplete. So a read across a restart's gap is still checked, at most every 200 ms.
+
+## Workers' tables
+
+The feed's tables never settled: loading them rose from 0.3 to 0.87 cores in two minutes, as they pushed each other out of their sixteenth of the heap. They were the workers' tables, which are asked by destination, and slices now serve those.
+So a select by destination no longer makes a node load a table of 8,192 records or more.

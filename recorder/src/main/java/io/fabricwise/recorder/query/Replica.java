@@ -51,7 +51,7 @@ interface Replica {
   enum Refresh {
     NONE(Duration.ZERO),
     /** For a read that has a result, which may be a little old. */
-    BRIEF(Duration.ofMillis(500)),
+    BRIEF(Gather.BRIEF),
     /** For a read that has none without it. A slow peer must cost time, and not the answer. */
     PATIENT(Gather.LIMIT.minusMillis(500));
 

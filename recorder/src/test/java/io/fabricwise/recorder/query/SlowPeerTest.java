@@ -101,6 +101,22 @@ class SlowPeerTest {
     assertThat(replicas.hedgeAfter(1, true)).isGreaterThan(Duration.ofMillis(400));
   }
 
+  @Test
+  void aRequestWhoseCheckHasTimedOutMakesOnlyThoseThatItCannotDoWithout() {
+    var _ =
+        PeerWaits.reportingTo(
+            () -> () -> {},
+            () -> {
+              PeerWaits.onCheckTimedOut();
+              return cluster.<Object>read(
+                  List.of(COUNTS, ClusterHistory.coverageOf(TOR, 90 * SECOND)));
+            });
+
+    assertThat(asked)
+        .map(Replica.Request::refresh)
+        .containsExactly(Replica.Refresh.NONE, Replica.Refresh.PATIENT);
+  }
+
   private Optional<Reason> unknown(Read<?> read) {
     return cluster.read(read).coverage().unknownDuring(read.since(), read.until());
   }

@@ -1,0 +1,134 @@
+package io.fabricwise.simulator.pinned;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.agent.Transport;
+import io.fabricwise.diagnosis.Diagnoser;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.recorder.query.CountedNode;
+import io.fabricwise.recorder.store.LocalHistory;
+import io.fabricwise.recorder.store.Mark;
+import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.store.StoreOptions;
+import io.fabricwise.recorder.store.StreamLog;
+import io.fabricwise.simulator.run.VirtualRun;
+import io.fabricwise.simulator.run.check.Asked;
+import io.fabricwise.simulator.run.plan.Plan;
+import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.ScenarioReader;
+import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.Frame;
+import io.fabricwise.wire.FrameReply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Questions through a node's real feed, index and caches, in virtual time. One node's feed is level
+ * with the store, and the other's marks are a second late.
+ */
+class FedAnswersTest {
+  private static final Path SCENARIO = Path.of("src/test/resources/pinned/oncall-small.yaml");
+  private static final double STEP_SECONDS = 0.2;
+  private static final int STEPS_LATE = 5;
+
+  // For each question, on average: about a fifth more than the 3.6 and 132 that were counted.
+  private static final double MOST_ROUNDS = 4.4;
+  private static final double MOST_RECORDS = 160;
+
+  private VirtualRun run;
+  private CountedNode level;
+  private CountedNode late;
+  private int steps;
+
+  @Test
+  void answersAreThoseOfTheRawRecordsAndCostNoMoreWhenMarksAreLate(@TempDir Path folder)
+      throws IOException {
+    Scenario scenario = ScenarioReader.read(SCENARIO);
+    Queue<Double> times = new ArrayDeque<>();
+    Plan.of(scenario).questions().forEach(asking -> times.add(asking.question().at()));
+    List<Asked> asked;
+    try (Store store = Store.open(folder, StoreOptions.DEFAULTS, _ -> {})) {
+      run = VirtualRun.into(into(store), scenario);
+      LocalHistory raw = store.history(run.history()::now);
+      level = new CountedNode(raw, 0);
+      late = new CountedNode(raw, STEPS_LATE);
+      stepUntil(times.remove());
+      asked =
+          run.play(
+              (_, question) -> {
+                level.followTheFeed();
+                assertThat(Json.write(level.why(question)))
+                    .isEqualTo(Json.write(new Diagnoser().why(raw, question)));
+                var answer = late.why(question);
+                stepUntil(times.isEmpty() ? 0 : times.remove());
+                return answer;
+              });
+    }
+
+    for (CountedNode node : List.of(level, late)) {
+      System.out.printf(
+          "For each question: %.2f rounds, %.0f records. %d checks in all%n",
+          (double) node.rounds / asked.size(), (double) node.records / asked.size(), node.checks);
+    }
+    assertThat(asked).map(Asked::describe).filteredOn(it -> !it.endsWith(": RIGHT")).isEmpty();
+    for (CountedNode node : List.of(level, late)) {
+      assertThat((double) node.rounds / asked.size()).as("rounds").isLessThan(MOST_ROUNDS);
+      assertThat((double) node.records / asked.size()).as("records").isLessThan(MOST_RECORDS);
+      assertThat(node.checks).as("checks: one finds that there are no samples").isOne();
+    }
+  }
+
+  private void stepUntil(double seconds) {
+    for (; (steps + 1) * STEP_SECONDS <= seconds; steps++) {
+      run.playUntil((steps + 1) * STEP_SECONDS);
+      level.followTheFeed();
+      late.followTheFeed();
+    }
+  }
+
+  private static Transport into(Store store) {
+    Map<StreamId, StreamLog> logs = new HashMap<>();
+    return (_, _, listener) ->
+        new Transport.Connection() {
+          @Override
+          public void send(Frame frame) {
+            for (Batch batch : frame.getBatchesList()) {
+              var id = new StreamId(batch.getDevice(), batch.getIncarnation(), kindOf(batch));
+              write(logs.computeIfAbsent(id, _ -> store.create(id, batch.getBegan())), batch);
+            }
+            listener.onReply(FrameReply.newBuilder().setId(frame.getId()).build());
+          }
+
+          @Override
+          public void close() {}
+        };
+  }
+
+  private static StreamKind kindOf(Batch batch) {
+    return StreamKind.valueOf(batch.getKind().name().substring("KIND_".length()));
+  }
+
+  private static void write(StreamLog log, Batch batch) {
+    if (batch.getEntriesCount() > 0) {
+      log.append(batch.getEntriesList());
+    }
+    if (log.id().kind() != StreamKind.STATE) {
+      log.trustGapNotices();
+    }
+    if (batch.getCompleteThrough() > log.mark().time()) {
+      log.mark(new Mark(log.length(), batch.getCompleteThrough()));
+    }
+    if (log.length() > 0 || log.mark().time() > 0) {
+      log.confirm(new StreamLog.Confirmed(log.length(), log.mark()));
+    }
+  }
+}

@@ -161,6 +161,7 @@ class BlockCodecTest {
         assertThat(isRefused(() -> PacketBlock.check(nonsense))).isEqualTo(unreadable);
       } else {
         unreadable = isRefused(() -> CountsBlock.decode(nonsense));
+        assertThat(isRefused(() -> CountsBlock.check(nonsense))).isEqualTo(unreadable);
       }
       refused += unreadable ? 1 : 0;
     }

@@ -72,7 +72,7 @@ public final class StateTap {
 
   /** The last incarnation's first confirmed seq that is not dated before a time, or the next. */
   public long firstSince(long time) {
-    return streams.length == 0 ? 1 : StateScan.firstSince(streams[streams.length - 1].view(), time);
+    return streams.length == 0 ? 1 : streams[streams.length - 1].withView(view -> StateScan.firstSince(view, time));
   }
 
   /** Visits confirmed records. False if they cannot all be read. */
@@ -87,13 +87,12 @@ public final class StateTap {
 
   private static boolean visit(StoredStream stream, long first, long last, Rows.Visitor visitor) {
     for (long next = first; next <= last && !stream.visitTail(next, last, visitor); ) {
-      Catalog sealed = stream.catalog();
+      StreamView view = stream.sealedView();
+      Catalog sealed = view.catalog();
       if (sealed.length() < next) {
         return false;
       }
-      // A view of the real tail would keep the sealer from reusing its arrays.
-      new StreamView(stream, sealed, new Tail(sealed.length() + 1, 0), stream.confirmed(), 0)
-          .forEach(next, Math.min(last, sealed.length()), visitor);
+      view.forEach(next, Math.min(last, sealed.length()), visitor);
       next = sealed.length() + 1;
     }
     return true;

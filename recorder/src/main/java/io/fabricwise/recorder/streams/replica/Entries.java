@@ -34,7 +34,7 @@ public final class Entries {
     byte[] entry = batch.getEntries(index).toByteArray();
     switch (kind) {
       case STATE -> RecordCodec.checkNew(entry);
-      case COUNTS -> CountsBlock.decode(entry);
+      case COUNTS -> CountsBlock.check(entry);
       case PACKETS -> PacketBlock.check(entry);
     }
     return time(kind, entry);

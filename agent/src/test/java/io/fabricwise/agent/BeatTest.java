@@ -1,0 +1,63 @@
+package io.fabricwise.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.Times;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three agents, each with a clock of its own, are polled as their own threads would. */
+class BeatTest {
+  private final FakeCluster cluster = new FakeCluster(5);
+  private final List<Device> devices =
+      IntStream.range(0, 3)
+          .mapToObj(i -> cluster.open(cluster.agent(new AgentOptions()), "tor-" + i))
+          .toList();
+
+  BeatTest() {
+    cluster.run(Times.SECOND);
+    Map<Agent, Long> dueAt = new HashMap<>();
+    cluster.poller =
+        agent -> {
+          if (cluster.ticks >= dueAt.getOrDefault(agent, 0L)) {
+            var unused = agent.pollOnTheBeat();
+            dueAt.put(agent, cluster.ticks + Beat.microsToNextPoll(agent.now()));
+          }
+        };
+  }
+
+  @Test
+  void busyAgentsSendTogetherEveryTenMilliseconds() {
+    Set<Long> moments = new HashSet<>();
+    for (int i = 0; i < 1000; i++) {
+      int serial = i;
+      devices.forEach(device -> device.insert(Samples.entry(serial, serial), null));
+      cluster.stateFrames.clear();
+      cluster.step();
+      if (!cluster.stateFrames.isEmpty()) {
+        moments.add(cluster.ticks);
+      }
+    }
+
+    assertThat(moments).hasSizeBetween(95, 130);
+    assertThat(devices).allMatch(device -> device.acknowledgedSeq() > 975);
+  }
+
+  @Test
+  void aLoneChangeWaitsForOnePollOnly() {
+    for (int i = 0; i < 10; i++) {
+      cluster.run(31 * Times.MILLISECOND);
+      cluster.stateFrames.clear();
+      devices.get(0).insert(Samples.entry(i, i), null);
+
+      cluster.run(Beat.POLL_EVERY + Times.MILLISECOND);
+
+      assertThat(cluster.stateFrames).isNotEmpty();
+    }
+  }
+}

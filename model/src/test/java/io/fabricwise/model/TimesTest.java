@@ -1,5 +1,9 @@
 package io.fabricwise.model;
 
+import java.util.Random;
+import java.util.Locale;
+import java.time.format.DateTimeFormatter;
+import java.time.ZoneOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,5 +40,19 @@ class TimesTest {
     assertThat(Times.parseOrAge("1h30m", TEN)).isEqualTo(TEN - 90 * Times.MINUTE);
     assertThat(Times.parseOrAge("1.5s", TEN)).isEqualTo(TEN - 1_500_000);
     assertThat(Times.parseOrAge("250ms", TEN)).isEqualTo(TEN - 250_000);
+  }
+
+  @Test
+  void itsOwnFormIsWrittenAndReadAsTheLibraryWould() {
+    var library = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSSX", Locale.ROOT);
+    for (long time : new Random(1).longs(5000, -(1L << 55), 1L << 58).toArray()) {
+      String text = library.format(Times.instant(time).atOffset(ZoneOffset.UTC));
+
+      assertThat(Times.format(time)).isEqualTo(text);
+      assertThat(Times.parse(text)).isEqualTo(time);
+    }
+    for (String wrong : List.of("2027-02-29T00:00:00.000000Z", "2027-01-01T24:00:00.000000Z")) {
+      assertThatThrownBy(() -> Times.parse(wrong)).isInstanceOf(BadInputException.class);
+    }
   }
 }

@@ -1,0 +1,22 @@
+# Tails that leave no garbage
+
+**Problem.** In the on-call run at half load each node moved about 50 MB a second into the old generation, and G1 marked its heap every 12 to 25 s, for 3 s each time.
+The allocation profile showed 26 MB a second for each node in growing tails, three times what was stored in them. While the first state was loaded it was five times. All of it lives for seconds, and so dies old.
+
+A tail was meant to keep its arrays when it is sealed, unless a reader had seen them. But the feed's summaries and the scrub look at every stream, more often than a quiet one is sealed, so none ever kept them.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Tails off the heap, or in pooled chunks | Not built. The sealer, the index and all readers take one array, and freeing still needs to know when they are done |
+| A weak reference tells when a reader has gone | Not built. A reader that holds only the array would need a fence, and a missing one would be a wrong answer |
+| Readers copy the tail | Not built: 40 KB for each of a question's 200 switches |
+| **Readers are counted** | Chosen. Reads release their snapshot as they end, and a released one is empty, so a late use throws. A reader that never releases costs one new pair of arrays, as before |
+
+Readers of sealed blocks alone take no snapshot now. A tail also grows once for a whole batch, and in two or three steps to the size of its last block.
+
+In the same step, counts blocks are checked without building their rows. That was 7% of what recording allocated.
+
+## Results
+

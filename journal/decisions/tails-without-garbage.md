@@ -17,6 +17,3 @@ A tail was meant to keep its arrays when it is sealed, unless a reader had seen 
 Readers of sealed blocks alone take no snapshot now. A tail also grows once for a whole batch, and in two or three steps to the size of its last block.
 
 In the same step, counts blocks are checked without building their rows. That was 7% of what recording allocated.
-
-## Results
-

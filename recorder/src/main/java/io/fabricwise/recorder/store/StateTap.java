@@ -72,7 +72,9 @@ public final class StateTap {
 
   /** The last incarnation's first confirmed seq that is not dated before a time, or the next. */
   public long firstSince(long time) {
-    return streams.length == 0 ? 1 : streams[streams.length - 1].withView(view -> StateScan.firstSince(view, time));
+    return streams.length == 0
+        ? 1
+        : streams[streams.length - 1].withView(view -> StateScan.firstSince(view, time));
   }
 
   /** Visits confirmed records. False if they cannot all be read. */

@@ -14,7 +14,7 @@ L1101's own entry expected this stall, and its 1,035 seeds happened not to meet 
 | Never boot a machine beside a dead one, or drop the seed | It would hide the case |
 | **Chosen:** the simulation has the operator of the manual | The product is unchanged |
 
-**The test is as strict as it can be.** The operator comes 15 s after the last fault, and acts only if a node's own words in `status` name the dead node and `node remove`. Any other stall still fails, and so does one that `node remove` does not end.
+**The test is as strict as it can be.** The operator comes 15 s after the last fault, and acts only if a node's own words in `status` name the dead node and `node remove`. The word counts only from a machine that the simulation has booted, frozen or given another disk, and a test fails if more than three runs and 1% of its seeds call the operator. A stall that `node remove` does not end still fails.
 Every record must then be there, as before. No random number is drawn for it, so other seeds run as they did. Such runs count among those that "await an operator".
 
 **The two rates.** 0.5% against 0.24% is 1.9 standard errors apart. Flat batches change every seed's timing, so they are two samples, and I did not look for a cause.

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,12 +53,14 @@ class RevocationsTest {
   @TempDir Path folder;
   private ClusterFolder cluster;
   private final AtomicLong nanos = new AtomicLong();
+  private Placement placement;
   private volatile boolean cutOff;
   private final List<Runnable> stops = new ArrayList<>();
 
   @BeforeEach
   void create() throws IOException {
     cluster = LocalCluster.create(folder.resolve("cluster"), 3);
+    placement = cluster.placement();
   }
 
   @AfterEach
@@ -90,7 +93,7 @@ class RevocationsTest {
               mayAsk.join();
               return new Revocations.Cluster(
                   name,
-                  host.placement(),
+                  placement,
                   peer -> cutOff ? anyone.at(List.of(NOWHERE)) : anyone.only(host.node(peer)));
             },
             nanos::get);
@@ -149,6 +152,23 @@ class RevocationsTest {
     Files.delete(data(1));
     await().atMost(PATIENCE).until(() -> sound.revoke(SOME));
     assertThat(data(1).resolve("revoked.json")).content(UTF_8).contains("abc");
+  }
+
+  @Test
+  void twoSmallZonesRevokeWithoutTheLargeOne() throws Exception {
+    cluster = LocalCluster.create(folder.resolve("five"), 5);
+    placement =
+        new Placement(
+            2,
+            IntStream.range(2, 5)
+                .mapToObj(large -> List.of("recorder-0", "recorder-1", "recorder-" + large))
+                .toList());
+    Revocations one = start(0);
+    Revocations other = start(1);
+
+    await().atMost(PATIENCE).until(() -> one.isCurrent() && other.isCurrent());
+    await().atMost(PATIENCE).until(() -> one.revoke(SOME));
+    assertThat(other.contains("abc")).isTrue();
   }
 
   @Test

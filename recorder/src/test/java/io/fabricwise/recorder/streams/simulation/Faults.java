@@ -262,7 +262,8 @@ final class Faults {
 
   /**
    * A machine that has booted may be a snapshot, whose lost votes only the dead node shares. Its
-   * shards then wait for {@code node remove}, and {@code status} must say so.
+   * shards then wait for {@code node remove}, and {@code status} must say so. The word of any other
+   * machine calls nobody.
    */
   private void giveUpIfAdvised(Machine dead) {
     if (stopped
@@ -270,7 +271,11 @@ final class Faults {
         && !cluster.map.member(dead.name).orElseThrow().draining()
         && cluster.members().stream()
             .filter(Machine::isAwake)
-            .flatMap(machine -> cluster.map.names().stream().map(machine.node()::waitsOf))
+            .flatMap(
+                asked ->
+                    cluster.members().stream()
+                        .filter(waiting -> waiting.couldBeASnapshot)
+                        .map(waiting -> asked.node().waitsOf(waiting.name)))
             .flatMap(waits -> waits.values().stream())
             .anyMatch(wait -> wait.contains(dead.name) && wait.contains("`node remove`"))) {
       tell("node remove " + dead.name + ", as status advises");

@@ -28,7 +28,8 @@ final class Simulation {
       long acknowledgedBatches,
       int faults,
       int shardsMoved,
-      boolean awaitsAnOperator) {}
+      boolean awaitsAnOperator,
+      boolean neededARemoval) {}
 
   final SimulatedCluster cluster;
   final AgentWorkload agent;
@@ -262,7 +263,8 @@ final class Simulation {
         cluster.checkers.acknowledgedBatches(),
         faults.story().size(),
         cluster.changes.switches(),
-        awaitsAnOperator);
+        awaitsAnOperator,
+        faults.neededAnOperator());
   }
 
   private String testName() {

@@ -84,6 +84,9 @@ class SimulationTest {
       throw failures.getFirst();
     }
     assertThat(batches).isPositive();
+    assertThat(outcomes.stream().filter(Simulation.Outcome::neededARemoval).count())
+        .as("the runs that needed `node remove`, as about one in 200 does")
+        .isLessThanOrEqualTo(3 + seeds / 100);
   }
 
   @Test

@@ -15,7 +15,7 @@ A node that the shard has left keeps its copy. A finding ends when the peer has 
 | End it when a ping no longer names the device | Rejected on paper. Each restart of the finder would put one version back into answers |
 | Stop the device's writes, as etcd's alarm does | Rejected on paper. Its agent would drop changes while it waited for an operator |
 | Let the two that agree win | No. Both versions were acknowledged |
-| Compare counts and packets too | No. A restore skips what does not fit with a made-up hash, so sound replicas might differ |
+| Compare counts and packets too | Not at first: a restore skips what does not fit with a made-up hash, so sound replicas might differ. [Later](#the-remainders) for streams that no backup held |
 
 **Tests.** `SplitTest` in the simulation, and `SplitHistoryTest` with real stores, `explain`, `status` and the way out. Every story and seed now also fails if a node reports a split that the oracle has not seen.
 
@@ -24,7 +24,7 @@ A node that the shard has left keeps its copy. A finding ends when the peer has 
 - The overwritten X was not confirmed on b's disk. The fake store loses half of all confirmations for good, and the real one saves them every half second. Without that, X looks like any rival's losing tail, which must give way. So a node that dies within a second of the vote still gives X up, but [keeps its bytes](#what-is-given-up).
 - A longer copy is verified only by its last piece, so earlier pieces are appended to the other version. Nothing confirmed is replaced, and the split is still found.
 - A stub carries its own hash. If the longer version has been swept past the shorter one's end, the difference is not found.
-- Findings are not reported from disk. If all who know of one restart while one version is away, the other is shown until it returns. If a drained node has the one version, restarts end the report for good, though it keeps its copy.
+- Findings are not reported from disk. If all who know of one restart while one version is away, the other is shown until it returns.
 - Rival incarnations whose times overlap have different ids, and are not compared.
 
 ## What is given up
@@ -35,11 +35,10 @@ Only a second sync before each acknowledgement would make the runs differ.
 
 So `Replica` hands every unconfirmed change that it drops to `GivenUp`, whatever the reason. X can also go for a mark, for another beginning, or because the shard has left.
 The journal's writer syncs that file before its next write, so the removal never reaches the disk first, and a failure counts as a failed write of the journal.
-A sync on the protocol's thread was rejected on paper: a shard that leaves drops the tails of all its devices at once. Two files of 16 MiB are kept, so enough later losers do push X out.
+A sync on the protocol's thread was rejected on paper: a shard that leaves drops the tails of all its devices at once.
 
 A drained node deleted its version after a restart, because `Leftovers` takes any longer stream for a continuation, and only the finding in memory had stopped it.
-The split devices are now noted in the file `SPLIT`, and for those only an equal hash allows the deletion. The note ends when a node that keeps the device has caught up, with its peers up, and knows of no split.
-A node that is drained before anyone has found the split has no note, and still deletes a shorter version. A drained node with the chosen version may keep it needlessly.
+The split devices are now noted in the file `SPLIT`, and for those a longer stream is not taken on trust. The note ends when a node that keeps the device has caught up, with its peers up, and knows of no split.
 
 Tests: `SplitTest.aVersionWhoseConfirmationWasNotSavedIsKeptAside` and `alsoWhenItRestartsAndTheOthersAreLonger`, `GivenUpTest`, and `SplitHistoryTest`, which records the file in another cluster.
 
@@ -47,3 +46,27 @@ Tests: `SplitTest.aVersionWhoseConfirmationWasNotSavedIsKeptAside` and `alsoWhen
 
 Found by reading, while merging the work of 0250e296. With 64 devices or more, a home's word lets the index serve a device with no read, so a split one was still answered for. `ClusterHistory.tables` now leaves it out, and so does `inMemory` (`FollowedHistoryTest.aSplitDevice*`).
 Once the split is over, a node's memory may still hold the version that was given up, under the same marks. The manual says to restart the other nodes.
+
+## The remainders
+
+All were found by reading, and then shown by tests.
+
+| Remainder | Now | Test in `SplitTest` |
+|---|---|---|
+| A node that was drained while away deleted its shorter version, and nobody found the split | `Continuations` reads one holder's further entries, and carries the node's own hash through them. A device goes only once that matches | `aNodeThatIsDrainedWhileItIsAway*` |
+| Restarts ended the report of a drained node | It reports every device in its file `SPLIT` until a holder is seen to continue its version | `noRestartEndsWhatADrainedNode*` |
+| A drained node kept the chosen version for good | The same comparison lets it delete | `aDrainedNodeWithTheChosenVersionDeletesIt` |
+| Counts and packets were not compared | They are, at equal lengths and after each copy, so nothing is hashed twice. Incarnations that a backup may have held are left out | `countsAndPacketsAreComparedToo` |
+| 32 MiB of later losers pushed X out of `given-up.jsonl` | Full files are numbered, and kept up to 1% of the disk. A deletion is logged | `GivenUpTest` |
+
+| Other ways to compare a shorter version | Outcome, on paper |
+|---|---|
+| Compare only its last entry | Wrong. A split device goes on recording, so both versions can end alike |
+| Have the holder compute its past hash | It saves the network, and not the reading. It needs a new field, which a node of ca6e27d9 would ignore |
+| Compare with all three holders | Three times the reading. One is enough: that one has the records, and the holders compare among themselves |
+| Never delete a given-up file | Two rival writers would fill the disk. No rule tells X from a loser, so some bound must be able to take it |
+
+**Cost.** After an ordinary move the further entries are those of a fraction of a second. A node that returns after its shards were replaced reads all changes since it left, once, 256 KiB at a time. That was not timed.
+
+**Still left.** A drained node takes a longer stream on trust if the holder has swept some of the further entries, unless the device is noted as split. It does the same for counts and packets, of which the further ones are too many to read.
+One whose version is the longer keeps it, and logs an error, but reports no split until the holders have caught up with its length.

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.fabricwise.client.access.PrivateFiles;
 import io.fabricwise.model.RecordId;
@@ -19,6 +20,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,16 +30,23 @@ import org.slf4j.LoggerFactory;
 /**
  * The unconfirmed changes that a node has dropped, as lines that {@code record} reads. One of them
  * may have been acknowledged, if the node died before it saved the confirmation and the other voter
- * has forgotten its vote. A full file replaces the one before it.
+ * has forgotten its vote. A full file is numbered. The oldest go once they fill their share of the
+ * disk.
  */
 final class GivenUp {
   static final long FILE_BYTES = 16 << 20;
+
+  /** The full files may take this part of the disk. */
+  static final int SHARE_OF_DISK = 100;
+
+  private static final Pattern FULL = Pattern.compile("given-up\\.(\\d{1,9})\\.jsonl");
   private static final Logger LOG = LoggerFactory.getLogger(GivenUp.class);
 
   private final Path directory;
   private final Path file;
   private final Disk disk;
   private final long fileBytes;
+  private final long keptBytes;
 
   // Guarded by this.
   private final List<StateRecord> unsaved = new ArrayList<>();
@@ -43,7 +54,8 @@ final class GivenUp {
   /** The end of the file's last whole line, once it has been read. The journal writer's own. */
   private long end = -1;
 
-  GivenUp(Path directory, Disk disk, long fileBytes) {
+  GivenUp(Path directory, Disk disk, long fileBytes, long keptBytes) {
+    this.keptBytes = keptBytes;
     this.directory = directory;
     this.file = directory.resolve("given-up.jsonl");
     this.disk = disk;
@@ -89,8 +101,7 @@ final class GivenUp {
       end = endOfWholeLines();
     }
     if (end > 0 && end + lines.length > fileBytes) {
-      Files.move(file, directory.resolve("given-up.1.jsonl"), StandardCopyOption.ATOMIC_MOVE);
-      end = 0;
+      rotate();
     }
     try (Disk.WritableFile out = disk.open(PrivateFiles.ensure(file))) {
       out.truncate(end);
@@ -99,6 +110,28 @@ final class GivenUp {
     }
     disk.syncDirectory(directory);
     end += lines.length;
+  }
+
+  private void rotate() throws IOException {
+    TreeMap<Integer, Path> full = new TreeMap<>();
+    for (Path each : MoreFiles.listFiles(directory)) {
+      Matcher name = FULL.matcher(each.getFileName().toString());
+      if (name.matches()) {
+        full.put(Integer.valueOf(name.group(1)), each);
+      }
+    }
+    int next = full.isEmpty() ? 1 : full.lastKey() + 1;
+    long bytes = end;
+    Files.move(
+        file, directory.resolve("given-up." + next + ".jsonl"), StandardCopyOption.ATOMIC_MOVE);
+    end = 0;
+    for (Path older : full.descendingMap().values()) {
+      bytes += Files.size(older);
+      if (bytes > keptBytes) {
+        LOG.warn("Deleting {}: the changes that were given up fill their share of the disk", older);
+        Files.delete(older);
+      }
+    }
   }
 
   private long endOfWholeLines() throws IOException {

@@ -158,6 +158,11 @@ public record Origin(
     return earlier.stream().mapToLong(Break::takenAt).reduce(takenAt, Math::min);
   }
 
+  /** False if the stream certainly began after the restore. */
+  public boolean mayHold(StreamId stream) {
+    return stream.incarnation() < leastIncarnation || lengthOf(stream) >= 0;
+  }
+
   /** -1 if the backup lacks the stream. */
   public long lengthOf(StreamId stream) {
     return lengths.getOrDefault(stream.device(), Map.of()).getOrDefault(stream.incarnation(), -1L);

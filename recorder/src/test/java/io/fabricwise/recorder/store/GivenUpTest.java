@@ -28,29 +28,34 @@ class GivenUpTest {
   private static final String FILE = "given-up.jsonl";
 
   @Test
-  void aFullFileReplacesTheOneBeforeIt(@TempDir Path directory) throws IOException {
-    GivenUp givenUp = new GivenUp(directory, Disk.LOCAL, 1);
-    for (int seq = 1; seq <= 3; seq++) {
-      give(givenUp, seq);
+  void fullFilesAreKeptUntilTheyFillTheirShareAcrossRestarts(@TempDir Path directory)
+      throws IOException {
+    long line = Json.write(RecordJson.toJson(record(1))).length() + 1L;
+    for (int seq = 1; seq <= 5; seq++) {
+      give(new GivenUp(directory, Disk.LOCAL, 1, 3 * line), seq);
     }
 
-    assertThat(read(directory.resolve("given-up.1.jsonl"))).containsExactly(record(2));
-    assertThat(read(directory.resolve(FILE))).containsExactly(record(3));
+    assertThat(directory.resolve("given-up.1.jsonl")).doesNotExist();
+    for (int seq = 2; seq <= 4; seq++) {
+      assertThat(read(directory.resolve("given-up." + seq + ".jsonl")))
+          .containsExactly(record(seq));
+    }
+    assertThat(read(directory.resolve(FILE))).containsExactly(record(5));
   }
 
   @Test
   void aLineThatACrashCutShortIsWrittenOver(@TempDir Path directory) throws IOException {
-    give(new GivenUp(directory, Disk.LOCAL, GivenUp.FILE_BYTES), 1);
+    give(new GivenUp(directory, Disk.LOCAL, GivenUp.FILE_BYTES, 0), 1);
     Files.writeString(directory.resolve(FILE), "{\"device\":", APPEND);
 
-    give(new GivenUp(directory, Disk.LOCAL, GivenUp.FILE_BYTES), 2);
+    give(new GivenUp(directory, Disk.LOCAL, GivenUp.FILE_BYTES, 0), 2);
 
     assertThat(read(directory.resolve(FILE))).containsExactly(record(1), record(2));
   }
 
   @Test
   void aFailedWriteLosesNothing(@TempDir Path directory) throws IOException {
-    GivenUp givenUp = new GivenUp(directory, Disk.LOCAL, GivenUp.FILE_BYTES);
+    GivenUp givenUp = new GivenUp(directory, Disk.LOCAL, GivenUp.FILE_BYTES, 0);
     Path obstacle = Files.createDirectory(directory.resolve(FILE));
     assertThatIOException().isThrownBy(() -> give(givenUp, 1));
     Files.delete(obstacle);

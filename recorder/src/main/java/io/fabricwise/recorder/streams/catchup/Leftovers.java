@@ -3,21 +3,23 @@ package io.fabricwise.recorder.streams.catchup;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.shelf.ShelfException;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
+import io.fabricwise.recorder.streams.catchup.Continuations.Verdict;
 import io.fabricwise.recorder.streams.peers.Peers;
 import io.fabricwise.recorder.streams.replica.Entries;
 import io.fabricwise.recorder.streams.replica.Replica;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.peer.Copies;
 import io.fabricwise.wire.peer.Head;
 import io.fabricwise.wire.peer.Heads;
 import io.fabricwise.wire.peer.PeerMessage;
@@ -39,8 +41,9 @@ import org.slf4j.LoggerFactory;
  * device goes only once each node that the map names for it has shown at least what is here. So a
  * wrong map costs an error, and the records are there when it has been put right.
  *
- * <p>A longer stream cannot be compared by its head. So for a device that has been {@linkplain
- * Splits split}, which is noted on the disk, only the same hash will do.
+ * <p>A longer stream of changes may be {@linkplain Splits another version}, so one of those nodes
+ * must also have been {@linkplain Continuations seen to continue} what is here. A device that has
+ * been split is noted on the disk, and is reported as split until then.
  */
 public final class Leftovers {
   private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
@@ -50,9 +53,14 @@ public final class Leftovers {
   /** One shard, and for each of its devices the nodes that have shown all that is here. */
   private static final class Leftover {
     final Map<String, Set<String>> safeOn = new HashMap<>();
+
+    /** The streams of which some node has all that is here, and no other version. */
+    final Set<StreamId> continued = new HashSet<>();
+
     final long surveyId;
     final long since;
     long askAt;
+    int surveys;
 
     Leftover(long surveyId, long now) {
       this.surveyId = surveyId;
@@ -66,6 +74,7 @@ public final class Leftovers {
   private final Peers peers;
   private final Standing standing;
   private final Splits splits;
+  private final Continuations continuations;
   private final Map<Integer, Leftover> left = new TreeMap<>();
   private Set<String> wereSplit;
   private long complainAt = Long.MIN_VALUE;
@@ -76,12 +85,14 @@ public final class Leftovers {
     this.replica = replica;
     this.peers = peers;
     this.standing = standing;
+    continuations = new Continuations(host, this::onVerdict);
     wereSplit = host.store().splitDevices();
     followMap();
   }
 
   public void followMap() {
     left.clear();
+    continuations.clear();
     for (int number = 0; number < host.map().shards().size(); number++) {
       if (!host.map().shards().get(number).holders().contains(host.name())) {
         // A copy that is begun anew must not start from what was unconfirmed in an earlier epoch.
@@ -92,17 +103,20 @@ public final class Leftovers {
         left.put(number, new Leftover(host.random().nextLong(), host.now()));
       }
     }
+    noteSplits();
   }
 
   /** Asks about one shard at most, and about each ever less often. */
   public void tick() {
     noteSplits();
+    continuations.tick();
     for (Map.Entry<Integer, Leftover> entry : left.entrySet()) {
       Leftover shard = entry.getValue();
       List<String> nodes = host.map().shards().get(entry.getKey()).nodes();
       if (host.now() >= shard.askAt && nodes.stream().allMatch(peers::isUp)) {
         shard.askAt =
             host.now() + Math.clamp((host.now() - shard.since) / 4, FIRST_WAIT, LONGEST_WAIT);
+        shard.surveys++;
         Survey.Builder survey =
             Survey.newBuilder()
                 .setId(shard.surveyId)
@@ -115,7 +129,7 @@ public final class Leftovers {
     }
   }
 
-  /** Only a node that keeps a device compares it again, and so can learn that a split is over. */
+  /** A node that keeps a device compares it as it catches up, and so learns if a split is over. */
   private void noteSplits() {
     if (wereSplit.isEmpty() && splits.devices().isEmpty()) {
       return;
@@ -124,10 +138,21 @@ public final class Leftovers {
     devices.removeIf(device -> host.keeps(device) && hasCompared(device));
     devices.addAll(splits.devices());
     devices.removeIf(device -> replica.device(device) == null);
-    if (!devices.equals(wereSplit)) {
-      wereSplit = devices;
-      host.store().saveSplitDevices(devices);
+    save(devices);
+  }
+
+  private void save(Set<String> split) {
+    if (!split.equals(wereSplit)) {
+      wereSplit = split;
+      host.store().saveSplitDevices(split);
     }
+    splits.setLeftBehind(Set.copyOf(Sets.filter(split, this::mayHaveAnotherVersionOf)));
+  }
+
+  private boolean mayHaveAnotherVersionOf(String device) {
+    Leftover shard = left.get(host.map().numberOf(device));
+    return shard != null
+        && !replica.logsOf(device).stream().allMatch(log -> shard.continued.contains(log.id()));
   }
 
   private boolean hasCompared(String device) {
@@ -150,18 +175,27 @@ public final class Leftovers {
     ListMultimap<String, Head> byDevice = Multimaps.index(heads.getHeadsList(), Head::getDevice);
     for (String device : replica.devicesOf(number)) {
       Set<String> safeOn = shard.safeOn.computeIfAbsent(device, _ -> new HashSet<>());
-      if (replica.logsOf(device).stream()
-          .allMatch(
-              log ->
-                  theirs.containsKey(log.id())
-                      ? covers(requireNonNull(theirs.get(log.id())), log)
-                      : caughtUp && hasBeenFreed(log, byDevice.get(device)))) {
+      boolean covered = true;
+      for (StreamLog log : replica.logsOf(device)) {
+        Head head = theirs.get(log.id());
+        if (head != null) {
+          covered &= covers(head, log);
+          compareContent(shard, peer, head, log);
+        } else if (caughtUp && hasBeenFreed(log, byDevice.get(device))) {
+          shard.continued.add(log.id());
+        } else {
+          covered = false;
+        }
+      }
+      if (covered) {
         safeOn.add(peer);
       } else {
         safeOn.remove(peer);
         complain(shard, peer, device);
       }
-      if (safeOn.containsAll(host.replicasOf(device)) && !splits.devices().contains(device)) {
+      if (safeOn.containsAll(host.replicasOf(device))
+          && !mayHaveAnotherVersionOf(device)
+          && !splits.devices().contains(device)) {
         replica.delete(device);
       }
     }
@@ -170,16 +204,54 @@ public final class Leftovers {
     }
   }
 
-  private boolean covers(Head theirs, StreamLog own) {
+  private static boolean covers(Head theirs, StreamLog own) {
     long length = own.confirmed().length();
     return theirs.getBegan() == own.began()
         && StreamEnd.confirmed(theirs).covers(StreamEnd.confirmed(own))
-        && ((theirs.getConfirmedLength() > length && !wasSplit(own.id()))
+        && (theirs.getConfirmedLength() > length
             || theirs.getConfirmedHash() == own.hashAt(length));
   }
 
-  private boolean wasSplit(StreamId id) {
-    return id.kind() == StreamKind.STATE && wereSplit.contains(id.device());
+  private void compareContent(Leftover shard, String peer, Head theirs, StreamLog own) {
+    StreamId id = own.id();
+    List<String> nodes = host.replicasOf(id.device());
+    if (shard.continued.contains(id)) {
+      return;
+    } else if (splits.differs(own, theirs)) {
+      onVerdict(id, Verdict.DIFFERS);
+    } else if (!covers(theirs, own)) {
+      return;
+    } else if (theirs.getConfirmedLength() == own.confirmed().length()
+        || own.confirmed().length() == 0
+        // To read all further packets would cost as much as to move them.
+        || (id.kind() != StreamKind.STATE
+            && !(wereSplit.contains(id.device()) && splits.isComparable(id)))) {
+      shard.continued.add(id);
+    } else if (peer.equals(nodes.get(shard.surveys % nodes.size()))) {
+      continuations.compare(peer, own);
+    }
+  }
+
+  public void onCopies(Copies copies) {
+    continuations.onCopies(copies);
+  }
+
+  private void onVerdict(StreamId id, Verdict verdict) {
+    Leftover shard = left.get(host.map().numberOf(id.device()));
+    boolean wasSplit = wereSplit.contains(id.device());
+    if (shard == null || replica.find(id) == null) {
+      return;
+    } else if (verdict == Verdict.DIFFERS) {
+      if (!wasSplit) {
+        LOG.error(
+            "{}: the nodes that now hold it have confirmed other entries; keeping these. See \"Split histories\" in docs/replication.md",
+            id);
+        save(new TreeSet<>(Sets.union(wereSplit, Set.of(id.device()))));
+      }
+    } else if (verdict == Verdict.CONTINUES || !wasSplit || id.kind() != StreamKind.STATE) {
+      shard.continued.add(id);
+      shard.askAt = Math.min(shard.askAt, host.now() + FIRST_WAIT);
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -24,14 +25,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Knows the devices of which two replicas have confirmed different changes under one id, as they
+ * Knows the devices of which two replicas have confirmed different entries under one id, as they
  * can after a voter has forgotten its vote. No rule can choose, so both stay, and the device is
  * left out of answers until an operator empties a node.
  *
  * <p>The replica that finds a split tells every node in its pings. A node that restarts compares
  * again as it catches up. So what it found, and what was found of it, stands until it has done so.
  *
- * <p>Counts and packets are not compared: a restore gives them hashes that depend on what fitted.
+ * <p>A node that a device has left does not catch up on it. {@link Leftovers} says what it reports.
  */
 public final class Splits {
   private static final Logger LOG = LoggerFactory.getLogger(Splits.class);
@@ -48,6 +49,7 @@ public final class Splits {
 
   private final Host host;
   private final Map<String, Peer> peers = new TreeMap<>();
+  private Set<String> leftBehind = Set.of();
   private SortedSet<String> found = Collections.emptySortedSet();
   private volatile Set<String> devices = Set.of();
 
@@ -67,10 +69,18 @@ public final class Splits {
 
   /** The peers from which this node differs. */
   List<String> differing() {
-    return peers.entrySet().stream()
-        .filter(peer -> !peer.getValue().found.isEmpty())
-        .map(Map.Entry::getKey)
-        .toList();
+    Set<String> all =
+        new TreeSet<>(Maps.filterValues(peers, peer -> !peer.found.isEmpty()).keySet());
+    leftBehind.forEach(device -> all.addAll(host.peersOf(device)));
+    return List.copyOf(all);
+  }
+
+  /** The devices that have left this node, and of which it may have the only copy of a version. */
+  void setLeftBehind(Set<String> names) {
+    if (!names.equals(leftBehind)) {
+      leftBehind = names;
+      publish();
+    }
   }
 
   public void onPing(String from, Ping ping) {
@@ -100,11 +110,13 @@ public final class Splits {
    */
   boolean compare(
       String from, @Nullable StreamLog log, Head head, long firstSeq, List<ByteString> entries) {
-    if (log == null || log.id().kind() != StreamKind.STATE) {
+    if (log == null || !isComparable(log.id())) {
       return false;
     }
     Peer peer = peer(from);
-    if (differs(log, head, firstSeq, entries) && peer.found.put(log.id(), peer.run) == null) {
+    // Packets are too many to hash twice, so they are compared once the copy has been taken.
+    List<ByteString> bridge = log.id().kind() == StreamKind.STATE ? entries : List.of();
+    if (differs(log, head, firstSeq, bridge) && peer.found.put(log.id(), peer.run) == null) {
       LOG.error(
           "{}: {} has confirmed other entries than this node; keeping both. See \"Split histories\" in docs/replication.md",
           log.id(),
@@ -112,6 +124,17 @@ public final class Splits {
       publish();
     }
     return peer.found.containsKey(log.id());
+  }
+
+  /** Whether the head alone shows it. */
+  boolean differs(StreamLog log, Head head) {
+    return isComparable(log.id()) && differs(log, head, 0, List.of());
+  }
+
+  /** A restore gives counts and packets hashes that depend on what fitted on each node. */
+  boolean isComparable(StreamId id) {
+    return id.kind() == StreamKind.STATE
+        || host.store().origin().filter(origin -> origin.mayHold(id)).isEmpty();
   }
 
   private static boolean differs(
@@ -144,7 +167,7 @@ public final class Splits {
   }
 
   private void publish() {
-    found = new TreeSet<>();
+    found = new TreeSet<>(leftBehind);
     peers.values().forEach(peer -> peer.found.keySet().forEach(id -> found.add(id.device())));
     Set<String> all = new HashSet<>(found);
     peers.values().forEach(peer -> all.addAll(peer.told));

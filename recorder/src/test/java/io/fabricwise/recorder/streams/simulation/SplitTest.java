@@ -7,20 +7,27 @@ import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
+import io.fabricwise.recorder.streams.replica.WireForms;
+import io.fabricwise.wire.Kind;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes a and b acknowledge changes. Then a forgets them, and acknowledges others with c under the
  * same ids. Now b returns.
  */
 class SplitTest extends Story {
+  private static final int SEVERAL_FETCHES = 100;
+
   @ParameterizedTest
   @CsvSource({
     "2, 2, true",
@@ -109,10 +116,7 @@ class SplitTest extends Story {
   void aNodeThatIsDrainedKeepsItsVersion() {
     split(2, 5, true);
 
-    cluster.changes.add().start();
-    cluster.changes.start();
-    cluster.changes.drain(b);
-    assertThat(time.runUntil(cluster.changes::isAtRest, 10 * MINUTE, SECOND)).isTrue();
+    drain(b);
     time.runFor(MINUTE);
 
     assertThat(cluster.map.shardOf(DEVICE).involves(b.name)).isFalse();
@@ -124,10 +128,7 @@ class SplitTest extends Story {
   @CsvSource({"2, 5", "5, 2"})
   void alsoWhenItRestartsAndTheOthersAreLonger(int endOnB, int endOnTheOthers) {
     split(endOnB, endOnTheOthers, true);
-    cluster.changes.add().start();
-    cluster.changes.start();
-    cluster.changes.drain(b);
-    assertThat(time.runUntil(cluster.changes::isAtRest, 10 * MINUTE, SECOND)).isTrue();
+    drain(b);
     save(c, entries(endOnTheOthers + 1, 9).setClaimed(true));
 
     for (Machine restarted : List.of(b, a, c, b)) {
@@ -139,6 +140,110 @@ class SplitTest extends Story {
     assertThat(cluster.map.shardOf(DEVICE).involves(b.name)).isFalse();
     assertThat(b.disk.logs).containsKey(STREAM);
     assertThat(shown(b)).isEqualTo(entries(1, endOnB).getEntriesList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, SEVERAL_FETCHES})
+  void aNodeThatIsDrainedWhileItIsAwayFindsTheSplitAndKeepsItsVersion(int endOnTheOthers) {
+    divergeWhileBIsAway(2, 2, false, 2);
+    goOnTo(endOnTheOthers);
+    drainWhileAway(b);
+
+    b.start();
+    time.runFor(MINUTE);
+
+    assertThat(b.disk.logs).containsKey(STREAM);
+    assertThat(shown(b)).containsExactly(entry(1), entry(2));
+    assertThat(cluster.machines).allMatch(this::knows);
+    assertThat(c.node().waitsOf(b.name).get("split")).contains(DEVICE, a.name);
+  }
+
+  @Test
+  void aNodeThatIsDrainedWhileItIsAwayDeletesAVersionThatTheOthersContinue() {
+    save(a, entries(1, 2));
+    time.runFor(SECOND);
+    b.kill();
+    b.disk.logs.get(STREAM).confirmed = new Confirmed(2, Mark.NONE);
+    goOnTo(SEVERAL_FETCHES);
+    drainWhileAway(b);
+
+    b.start();
+
+    assertThat(time.runUntil(() -> !b.disk.logs.containsKey(STREAM), MINUTE, SECOND)).isTrue();
+    assertThat(cluster.machines).noneMatch(this::knows);
+  }
+
+  @Test
+  void noRestartEndsWhatADrainedNodeHasToReportButEmptyingItDoes() {
+    split(2, 5, true);
+    drain(b);
+
+    for (Machine restarted : List.of(b, a, c, b)) {
+      restarted.kill();
+      restarted.start();
+      List<Machine> others = cluster.machines.stream().filter(each -> each != restarted).toList();
+      assertThat(time.runUntil(() -> !others.stream().allMatch(this::knows), 10 * SECOND, 1_000))
+          .as("a moment at which it is forgotten")
+          .isFalse();
+      assertThat(knows(restarted)).isTrue();
+    }
+
+    b.wipe();
+    b.start();
+    time.runFor(MINUTE);
+    assertThat(cluster.machines).noneMatch(this::knows);
+  }
+
+  @Test
+  void aDrainedNodeWithTheChosenVersionDeletesIt() {
+    split(2, 5, true);
+    drain(a);
+    cluster.checkers.forgetWhatWasTold();
+    Machine added = cluster.machines.getLast();
+    List.of(b, added).forEach(Machine::wipe);
+    List.of(b, added).forEach(Machine::start);
+    settle();
+    save(c, entries(6, 9).setClaimed(true));
+    a.kill();
+    a.start();
+    time.runFor(2 * MINUTE);
+
+    assertThat(a.disk.logs).doesNotContainKey(STREAM);
+    assertThat(cluster.machines).noneMatch(this::knows);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KIND_COUNTS, 1", "KIND_COUNTS, 3", "KIND_PACKETS, 1", "KIND_PACKETS, 3"})
+  void countsAndPacketsAreComparedToo(Kind kind, int blocksOnTheOthers) {
+    LongFunction<ByteString> block =
+        second ->
+            kind == Kind.KIND_COUNTS
+                ? Batches.countsBlock(T + second * SECOND)
+                : Batches.packetBlock(T + second * SECOND, 10);
+    save(a, entries(1, 1));
+    time.runFor(SECOND);
+    c.kill();
+    DiskImage snapshot = a.disk.copy();
+    save(a, batch(DEVICE, 1, block.apply(10)).setKind(kind).setBegan(T + SECOND));
+    time.runFor(SECOND);
+    b.kill();
+    b.disk.logs.get(new StreamId(DEVICE, 1, WireForms.kind(kind))).confirmed =
+        new Confirmed(1, Mark.NONE);
+    cluster.checkers.expectsASplit = true;
+    a.restoreWithItsAnchor(snapshot);
+    cluster.checkers.forgetWhatWasTold();
+    List.of(a, c).forEach(Machine::start);
+    time.runFor(5 * SECOND);
+    for (int seq = 1; seq <= blocksOnTheOthers; seq++) {
+      save(c, batch(DEVICE, seq, block.apply(20L + seq)).setKind(kind).setBegan(T + SECOND));
+    }
+    time.runFor(SECOND);
+    cluster.checkers.forgetWhatWasTold();
+
+    b.start();
+    time.runFor(10 * SECOND);
+
+    assertThat(cluster.machines).allMatch(this::knows);
   }
 
   @Test
@@ -165,6 +270,29 @@ class SplitTest extends Story {
     assertThat(b.disk.givenUp).containsAll(entries(2, endOnB).getEntriesList());
   }
 
+  private void drain(Machine machine) {
+    cluster.changes.add().start();
+    cluster.changes.start();
+    cluster.changes.drain(machine);
+    assertThat(time.runUntil(cluster.changes::isAtRest, 10 * MINUTE, SECOND)).isTrue();
+  }
+
+  private void drainWhileAway(Machine machine) {
+    cluster.changes.add().start();
+    cluster.changes.start();
+    cluster.changes.drain(machine);
+    assertThat(
+            time.runUntil(
+                () -> !cluster.map.shardOf(DEVICE).involves(machine.name), 10 * MINUTE, SECOND))
+        .isTrue();
+  }
+
+  private void goOnTo(int last) {
+    for (int seq = 3; seq <= last; seq++) {
+      save(c, batch(DEVICE, seq, record(T + seq * SECOND, "x".repeat(10_000))));
+    }
+  }
+
   private boolean knows(Machine machine) {
     return machine.node().splitDevices().contains(DEVICE);
   }
@@ -175,6 +303,13 @@ class SplitTest extends Story {
   }
 
   private void diverge(int endOnB, int endOnTheOthers, boolean boots, int confirmedOnB) {
+    divergeWhileBIsAway(endOnB, endOnTheOthers, boots, confirmedOnB);
+    b.start();
+    time.runFor(5 * SECOND);
+  }
+
+  private void divergeWhileBIsAway(
+      int endOnB, int endOnTheOthers, boolean boots, int confirmedOnB) {
     save(a, entries(1, 1));
     time.runFor(SECOND);
     c.kill();
@@ -196,9 +331,6 @@ class SplitTest extends Story {
     save(c, batch(DEVICE, 2).addAllEntries(rivals(endOnTheOthers)).setClaimed(boots));
     time.runFor(SECOND);
     cluster.checkers.forgetWhatWasTold();
-
-    b.start();
-    time.runFor(5 * SECOND);
   }
 
   private static List<ByteString> rivals(int last) {

@@ -16,6 +16,7 @@ from common import (
     credential,
     deploy,
     end,
+    equip,
     freeze,
     get,
     loop,
@@ -160,15 +161,12 @@ def old_disks(part):
         cluster.up("a").stop("c")
         Book(cluster).save([first, note(device, 1, 2, t + 2, "true", 2), progress(device, t + 4)])
         cluster.stop("a", "b")
-        if how == "snapshot":  # in place, so the files are the same ones
-            for path in sorted(cluster.data("a").rglob("*"), reverse=True):
-                if path.is_file() and not (copy / path.relative_to(cluster.data("a"))).exists():
-                    path.unlink()
+        if how == "snapshot":
             boot(cluster, "a")
         else:
             empty(cluster.data("a"))
         if how != "empty":
-            shutil.copytree(copy, cluster.data("a"), dirs_exist_ok=True)
+            put_back(copy, cluster.data("a"))
         cluster.start("a", "c")
         need(lambda: all(cluster.client.send(n, "/live")[0] == 200 for n in "ac"), "a and c")
         deadline = time.monotonic() + 8
@@ -222,6 +220,95 @@ def old_disks(part):
         "it is taken behind its last record",
         wait_for(lambda: post(cluster, "a", [second, progress("lost", now())])[0] == 200, 20),
     )
+
+
+def diverge(part):
+    """a and b acknowledge one version. a goes back to a snapshot, and takes another with c."""
+    cluster, t = deploy(part, "abc", replace_after=30).up(), now() - 60 * SECOND
+    Book(cluster).save([first := note("dev", 1, 1, t, "first")])
+    time.sleep(2), cluster.stop("c")
+    folders = {"data": cluster.data("a"), "run": cluster.folder / "machine-a" / "run"}
+    snapshot = cluster.folder / "snapshot"
+    freeze(
+        cluster,
+        "a",
+        0,
+        False,
+        lambda: [shutil.copytree(path, snapshot / name) for name, path in folders.items()],
+    )
+    Book(cluster).save([first, note("dev", 1, 2, t + 2, "one version", 2)])
+    time.sleep(3), cluster.stop("a", "b")
+    for name, path in folders.items():
+        put_back(snapshot / name, path)
+    cluster.start("a", "c")
+    rivals = [note("dev", 1, seq, t + seq, "another version", seq) for seq in range(2, 6)]
+    need(lambda: post(cluster, "c", rivals)[0] == 200, "the other version to be taken", 90)
+    return cluster
+
+
+def put_back(snapshot, folder):
+    """In place, so that the files are the same ones."""
+    for path in sorted(folder.rglob("*"), reverse=True):
+        if path.is_file() and not (snapshot / path.relative_to(folder)).exists():
+            path.unlink()
+    shutil.copytree(snapshot, folder, dirs_exist_ok=True)
+
+
+def shows(cluster, node):
+    answer = ask(cluster, node, "explain", id="dev/1/2")
+    return [v["value"]["text"] for v in answer.get("vertices", [])] or answer.get("missing")
+
+
+def claim_split(cluster, when):
+    left_out = [{"device": "dev", "reason": "unreachable"}]
+    nodes = list(cluster.processes)
+    found = wait_for(lambda: all(shows(cluster, node) == left_out for node in nodes), 60)
+    claim("P6", f"no node shows a split device {when}", found, [shows(cluster, n) for n in nodes])
+    told = wait_for(lambda: "For dev it has other" in str(ask(cluster, "a", "status")), 10)
+    claim("P6", f"status reports the split {when}", told)
+
+
+def claim_choice(cluster):
+    cluster.stop("b"), empty(cluster.data("b")), cluster.up("b")
+    nodes = list(cluster.processes)
+    back = wait_for(lambda: all(shows(cluster, n) == ["another version"] for n in nodes), 60)
+    claim("P6", "emptying the odd node ends a split", back, [shows(cluster, n) for n in nodes])
+
+
+@part
+def split(part):
+    """L9024. The node with the other version returns."""
+    cluster = diverge(part)
+    cluster.start("b")
+    claim_split(cluster, "once its nodes have met")
+    cluster.stop(*"abc"), cluster.up()
+    claim_split(cluster, "after all have restarted")
+    claim_choice(cluster)
+
+
+@part
+def split_drained(part):
+    """L9024. It is drained before it returns, and has the shorter version."""
+    cluster = diverge(part)
+    cluster.addresses["d"] = part.network.add("d")
+    must("node", "add", f"d={cluster.addresses['d']}", "--cluster", cluster.admin)
+    cluster.deploy("d"), equip(cluster, "d"), cluster.start("d"), cluster.client.members.append("d")
+    need(lambda: cluster.view("c").get("d", {}).get("state") == "up", "d", 90)
+    background(lambda: cluster.run("node", "drain", "b"))
+    need(
+        lambda: (
+            (view := cluster.view("c"))
+            and not view["b"]["shards"]
+            and not any(node["moving"] for node in view.values())
+        ),
+        "the drain",
+        150,
+    )
+    cluster.start("b")
+    claim_split(cluster, "that only a drained node has found")
+    cluster.stop(*"abcd"), cluster.up()
+    claim_split(cluster, "after the drained node and all others have restarted")
+    claim_choice(cluster)
 
 
 @part
@@ -582,13 +669,16 @@ def sweep_without_c(part, devices, leave):
     return cluster, third
 
 
-def resend_through_c(cluster, lines, senders, pause, meanwhile):
+def resend_through_c(cluster, lines, senders, pause, meanwhile, stagger=0):
     stop, replies = threading.Event(), []
 
     def resend():
         replies.append(post(cluster, "c", lines, 20))
 
-    threads = [loop(stop, resend, pause) for _ in range(senders)]
+    threads = []
+    for _ in range(senders):
+        threads.append(loop(stop, resend, pause))
+        time.sleep(stagger)
     meanwhile()
     need(lambda: has_expired(cluster, "c", f"{lines[-1]['device']}/3/1"), "c to catch up", 90)
     time.sleep(3)
@@ -614,6 +704,7 @@ def resend_after_cut(part):
     cluster, lines = sweep_without_c(part, ["repo"], lambda _: part.network.cut("c", "both"))
 
     def heal():
-        time.sleep(1.6), part.network.heal("c"), time.sleep(12)
+        part.network.heal("c"), time.sleep(12)
 
-    resend_through_c(cluster, lines[-2:], 4, 0.02, heal)
+    # Requests of different ages must be waiting when the cut ends.
+    resend_through_c(cluster, lines[-2:], 4, 0.02, heal, stagger=0.4)

@@ -31,6 +31,7 @@ from record import SECOND, background, iso, micros, now, wait_for
 from script import slot
 
 SHORT = {f"{tier}.age": "20s" for tier in ("changes", "counts", "packets")} | {"min_stay": "2s"}
+LEAST_COMPARED = 20
 COMPARED = FIELDS | {"incidents": ("incidents",), "traffic": ("spans",)}
 
 
@@ -46,7 +47,7 @@ def pinned(route, query, answer):
 
 def compare(promises, what, answers, twin, seconds=70):
     """Holds answers to those of a node that got the same records without a fault."""
-    known, deadline = {}, time.monotonic() + seconds
+    known, compared, deadline = {}, [], time.monotonic() + seconds
 
     def some(share):
         for route, query, answer, case in share:
@@ -56,6 +57,7 @@ def compare(promises, what, answers, twin, seconds=70):
                 known[key] = get(twin, "z", route, again, timeout=40)[1]
             if "complete" not in (other := known.get(key, {})):
                 continue
+            compared.append(case)
             # A node may give any window in which `why` names the incident's causes.
             for row in answer.get("incidents", []):
                 asked = row["example"] | row.pop("example_window")
@@ -75,6 +77,9 @@ def compare(promises, what, answers, twin, seconds=70):
 
     for thread in [background(some, answers[n::2]) for n in range(2)]:
         thread.join()
+    unanswered = [key for key, reply in known.items() if "complete" not in reply]
+    claim(promises, "the fresh node answers what the others did", not unanswered, unanswered[:3])
+    need(lambda: len(compared) >= LEAST_COMPARED, f"{LEAST_COMPARED} answers to compare", 0)
 
 
 class Restless(Overlaps):
@@ -547,8 +552,7 @@ def agents_in_faults(part):
     end(stop, threads)
     report = json.loads((part.folder / "report.json").read_text())
     cluster.record.add("simulator", report=report)
-    broken = [text for text in report["violations"] if "no node answered" not in text]
-    claim("P1", "the simulator's promises hold while a node is up", not broken, broken)
+    claim("P1", "the simulator's promises hold", not report["violations"], report["violations"])
     must("backup", backup := part.folder / "backup", "--cluster", cluster.admin)
     cluster.stop(*"abc")
     restored = deploy(part, "z", "restored", heap=1024)

@@ -58,16 +58,21 @@ def compare(promises, what, answers, twin, seconds=70):
             if "complete" not in (other := known.get(key, {})):
                 continue
             compared.append(case)
-            # A node may give any window in which `why` names the incident's causes.
+            # A node may give any pair and window for which `why` names the incident's causes.
             for row in answer.get("incidents", []):
-                asked = row["example"] | row.pop("example_window")
+                asked = row.pop("example") | row.pop("example_window")
                 key = "why", json.dumps(asked, sort_keys=True)
                 if key not in known:
                     known[key] = get(twin, "z", "why", asked, timeout=40)[1]
                 same = known[key].get("causes") == row["causes"]
                 claim(promises, "an incident's example has its causes", same, f"{case} {asked}")
             for row in other.get("incidents", []):
-                row.pop("example_window", None)
+                row.pop("example", None), row.pop("example_window", None)
+                # `losing` may be 8 s behind.
+                if micros(row["began"] or iso(0)) > micros(again["until"]) - 8 * SECOND:
+                    for live in answer["incidents"]:
+                        if live["id"] == row["id"]:
+                            live["losing"] = max(live["losing"], row["losing"])
             changed = [f for f in ("complete", *COMPARED[route]) if answer[f] != other[f]]
             if changed:
                 twin.record.add("differs", case=case, again=again, live=answer, twin=other)

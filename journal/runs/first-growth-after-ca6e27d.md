@@ -19,6 +19,8 @@ Of 240 pinned incidents and 3,000 filters, no answer turned wrong. 27 turned inc
 
 ## Left
 
+Items 2, 4 and 5 were [taken up afterwards](old-scripts-and-tightened-checks.md).
+
 1. **C05 is worse.** No stream is freed, and [ended streams](../decisions/ended-streams.md) are still on the heap: 145 restarts of 6,000 devices fit, and not 1,000.
 2. **Found by reading, with no test.** L9024: a node that is drained before anyone has found the split deletes a shorter version, and counts and packets are not compared. W9002: a sound entry that the faulty line itself made is still taken for part of the repair.
 3. **`incidents`** does not list one host's last port (W9038), is incomplete for any incident of over 256 pairs (W414), and ran out of time on `lab frr` with three cores. Asking about every pair of a small incident costs more than the samples did, and was not timed.

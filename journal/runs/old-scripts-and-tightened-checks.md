@@ -1,0 +1,43 @@
+# The old bugs' scripts, and the checks that were tightened
+
+A model ran these on one overloaded machine, so no time here means anything. The scripts ran against 075b8ad1. **None showed its bug.**
+
+| Scripts | In all | Pass | Outdated or not set up | Not run |
+|---|--:|--:|---|---|
+| Of the bugs found in ca6e27d9 | 11 | 6 | C9003, C9004 | C9005 to C9007, which are about speed |
+| Of those that it fixed | 93 | 88 | C830 | C673, C703, C706, C685 |
+| Of earlier bugs | 40 | 29 | L74, both of N98, one of N99 | The seven of C64 to C69 |
+
+Six needed `checks/port-to-after-seq` before they could set up: C9009, L600, W620, W622, W624 and W788. The scripts of the last row, and those for C and N bugs, ran only as copies made by that and `checks/port-to-listings`.
+L600's passed because its cause was never shown, so it did not reach its moment.
+
+| Script | Why | Verdict |
+|---|---|---|
+| C9003, C9004 | They wait for a stream to be freed | Restated before, as `resend_after_pause` and `resend_after_cut` |
+| C673, C703, C706 | They need a release before ca6e27d9 | Retired |
+| C685 | It is about FPM | Retired |
+| L74 | It waits for one node to say `expired` of packets that its peers hold, which its own fix rules out. A copy that waited for that node's files to shrink did not set up either, and that was not traced | Retired. `OtherCopiesTest` holds the rule |
+| C830 | Its copy could not find its scenario. It is about speed | Not judged |
+| N98, N99's `tc` filter | They need debootstrap, and a script for QEMU that is not beside them | Not judged |
+
+## Checks
+
+| Check | Now | Seen |
+|---|---|---|
+| The simulation's operator | Takes advice only from a machine that booted, froze or got another disk. At most three runs and 1% of a test's seeds may call it | 335 seeds pass |
+| Revocations in unequal zones | `UnequalZoneQuorumsTest`, and `RevocationsTest.twoSmallZones*` with servers | Pass |
+| `resend_after_cut` | Its senders begin 0.4 s apart | Holds. It was not run on ca6e27d9 |
+| `agents_in_faults` | Excuses no violation, since the simulator now [asks again](../bugs/C3600-durable-failed-on-sound-clusters.md). The fresh node must answer, and 20 answers must be compared | No violation, through a cut, a boot, a pause and a kill of all |
+| `split`, `split_drained` | New: [L9024](../bugs/L9024-two-contents-for-one-id.md) on real processes, by a snapshot of a running node | Both hold |
+| W1320's two seeds in `sim generate` | **Unchanged.** The judge errs on the strict side, and each seed needs its own change to the oracle | |
+
+**One comparison was loosened, and awaits another reader.** `agents_in_faults` found 2 of 14 complete `incidents` lists unlike the fresh node's. In one, `example` was another pair of the same incident.
+In the other, `losing` was 0 for 1, 4.5 s after the loss began. The manual allows both. Now any example passes if `why` gives the row's causes for it, and `losing` may be lower only for an incident that began in the window's last 8 s.
+
+## Ten answers graded wrong at full load
+
+With the simulator on six machines and up to 60 s behind, ten answers about one pair were complete and `unexplained`, where the truth was a deny.
+The deny is recorded at second 38.544, and all ten windows end before it. But the switch's counts have 19 of its drops in second 37.
+
+`Sender.carry` takes a train from another host through the tables of the present, and counts it in the second in which it was sent. One that waits over half a second is so dropped before its deny exists.
+No network gives those records, and `unexplained` is what they say. This comes from reading, and was not reproduced.

@@ -33,6 +33,9 @@ L600's passed because its cause was never shown, so it did not reach its moment.
 
 **One comparison was loosened, and awaits another reader.** `agents_in_faults` found 2 of 14 complete `incidents` lists unlike the fresh node's. In one, `example` was another pair of the same incident.
 In the other, `losing` was 0 for 1, 4.5 s after the loss began. The manual allows both. Now any example passes if `why` gives the row's causes for it, and `losing` may be lower only for an incident that began in the window's last 8 s.
+The part was not run again with that rule, and `late_spools`, which shares the comparison, was not run.
+
+Five tests in `BackupTest`, `ReadsDuringSweepsTest`, `SweptCopiesTest` and `RetentionTest` failed once at a load average of 130, each on a write that was refused as overloaded or short of replicas. With fewer tests at once, the same code passed them.
 
 ## Ten answers graded wrong at full load
 

@@ -20,6 +20,7 @@ HERE = Path(__file__).absolute().parent
 sys.path[1:1] = [os.path.abspath("checks/promise-check"), os.path.abspath("checks/promises")]
 
 import common
+import parts_gaps
 import parts_load
 import parts_nodes
 import parts_reads

@@ -5,14 +5,19 @@ import io.fabricwise.model.Times;
 /**
  * When an agent's own thread sends changes. A round costs the recorders some twenty wake-ups,
  * however little it holds, and rounds that begin together share them. So all agents poll at the
- * same moments of cluster time, and a busy link sends at every second one. See
+ * same moments of cluster time, and a busy link sends at every second one. While rounds are
+ * slow it sends at every fourth or eighth, so that busy recorders get less to do. See
  * journal/decisions/one-beat.md.
  */
 final class Beat {
   /** Between two polls, in microseconds. A quiet link sends at the next. */
   static final long POLL_EVERY = 5 * Times.MILLISECOND;
 
-  private static final long PERIOD = 2 * POLL_EVERY;
+  private static final long LEAST_PERIOD = 2 * POLL_EVERY;
+  private static final long MOST_PERIOD = 8 * POLL_EVERY;
+
+  /** At least, once the period has grown. So it adds little to a wait that is long already. */
+  private static final int BEATS_IN_A_ROUND = 3;
 
   /** A thread may wake a little before its time, by a clock that has been slewed meanwhile. */
   private static final long EARLY = POLL_EVERY / 10;
@@ -23,8 +28,17 @@ final class Beat {
     return POLL_EVERY + EARLY - Math.floorMod(clusterTime + EARLY, POLL_EVERY);
   }
 
-  /** Whether a link that sent changes at the last poll, so long ago, leaves this one out. */
-  static boolean rests(long clusterTime, long sinceMicros) {
-    return Math.floorMod(clusterTime + EARLY, PERIOD) >= POLL_EVERY && sinceMicros < PERIOD;
+  /**
+   * Whether a link leaves out this poll.
+   *
+   * @param sinceMicros since it last sent changes
+   * @param roundMicros how long its replies take
+   */
+  static boolean rests(long clusterTime, long sinceMicros, long roundMicros) {
+    long period = LEAST_PERIOD;
+    while (period < MOST_PERIOD && 2 * period * BEATS_IN_A_ROUND <= roundMicros) {
+      period *= 2;
+    }
+    return Math.floorMod(clusterTime + EARLY, period) >= POLL_EVERY && sinceMicros < period;
   }
 }

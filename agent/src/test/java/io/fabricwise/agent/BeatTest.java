@@ -19,7 +19,7 @@ class BeatTest {
           .mapToObj(i -> cluster.open(cluster.agent(new AgentOptions()), "tor-" + i))
           .toList();
 
-  BeatTest() {
+  private void keepTheBeat() {
     cluster.run(Times.SECOND);
     Map<Agent, Long> dueAt = new HashMap<>();
     cluster.poller =
@@ -33,6 +33,7 @@ class BeatTest {
 
   @Test
   void busyAgentsSendTogetherEveryTenMilliseconds() {
+    keepTheBeat();
     Set<Long> moments = new HashSet<>();
     for (int i = 0; i < 1000; i++) {
       int serial = i;
@@ -49,7 +50,26 @@ class BeatTest {
   }
 
   @Test
+  void slowRoundsComeLessOften() {
+    Agent agent = cluster.agent(new AgentOptions());
+    List<Device> many = IntStream.range(0, 90).mapToObj(i -> cluster.open(agent, "s-" + i)).toList();
+    keepTheBeat();
+    cluster.delayMicros = 400 * Times.MILLISECOND;
+    for (int i = 0; i < 6000; i++) {
+      if (i == 5000) {
+        cluster.stateFrames.clear();
+      }
+      many.get(i / 3 % many.size()).insert(Samples.entry(i, i), null);
+      cluster.step();
+    }
+
+    // The other agents' idle marks add a few.
+    assertThat(cluster.stateFrames).hasSizeBetween(3 * 15, 3 * 25 + 20);
+  }
+
+  @Test
   void aLoneChangeWaitsForOnePollOnly() {
+    keepTheBeat();
     for (int i = 0; i < 10; i++) {
       cluster.run(31 * Times.MILLISECOND);
       cluster.stateFrames.clear();

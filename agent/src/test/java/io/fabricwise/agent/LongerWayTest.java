@@ -2,6 +2,7 @@ package io.fabricwise.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.packet.Outcome;
@@ -77,6 +78,19 @@ class LongerWayTest {
     assertThat(agent.takeAckMicros().getValueAtPercentile(50)).isLessThan(Times.SECOND);
     assertThat(agent.isGivingWay()).isTrue();
     assertThat(agent.stats().droppedPackets()).isPositive();
+  }
+
+  @Test
+  void aBacklogThatShrinksCostsNoPacketHoweverOldItIs() {
+    sendPacketsFor(2);
+    cluster.uplink = FakeCluster.Uplink.withOneQueue(10_000);
+    cluster.stalledKinds.add(StreamKind.PACKETS);
+    sendPacketsFor(20);
+    cluster.heal();
+
+    sendPacketsFor(40);
+
+    assertThat(agent.stats().droppedPackets()).isZero();
   }
 
   @Test

@@ -273,6 +273,7 @@ final class Run implements Shelf.Cached {
   static void merge(List<Run> runs, RunId merged, LongPredicate dropped) {
     RunWriter writer = new RunWriter(runs.getFirst().shelf, merged);
     LongArrayList postings = new LongArrayList();
+    List<Cursor> cursors = runs.stream().map(run -> run.new Cursor()).toList();
     for (int column :
         runs.stream()
             .flatMapToInt(run -> Arrays.stream(run.columns))
@@ -280,8 +281,8 @@ final class Run implements Shelf.Cached {
             .sorted()
             .toArray()) {
       postings.clear();
-      for (Run run : runs) {
-        run.copyColumn(column, run.id.firstSeq() - merged.firstSeq(), postings);
+      for (Cursor cursor : cursors) {
+        cursor.copyColumn(column, merged.firstSeq(), postings);
       }
       postings.removeIf((long posting) -> dropped.test(merged.firstSeq() + Terms.offset(posting)));
       if (!postings.isEmpty()) {
@@ -291,15 +292,24 @@ final class Run implements Shelf.Cached {
     writer.finish(runs.stream().allMatch(run -> run.addressed));
   }
 
-  private void copyColumn(int columnId, long offsetShift, LongArrayList into) {
-    int column = Arrays.binarySearch(columns, columnId);
-    if (column < 0) {
-      return;
-    }
-    for (int page = firstPage(column); page <= lastPage(column); page++) {
-      long[] postings = Page.decode(shelf.get(id.page(page))).postings();
-      for (int at = startInPage(column, page); at < endInPage(column, page); at++) {
-        into.add(postings[at] + offsetShift);
+  /** Reads the columns in order, past the cache. Many small ones share a page. */
+  private final class Cursor {
+    private int opened = -1;
+    private long[] postings = {};
+
+    void copyColumn(int columnId, long firstSeq, LongArrayList into) {
+      int column = Arrays.binarySearch(columns, columnId);
+      if (column < 0) {
+        return;
+      }
+      for (int page = firstPage(column); page <= lastPage(column); page++) {
+        if (page != opened) {
+          postings = Page.decode(shelf.get(id.page(page))).postings();
+          opened = page;
+        }
+        for (int at = startInPage(column, page); at < endInPage(column, page); at++) {
+          into.add(postings[at] + id.firstSeq() - firstSeq);
+        }
       }
     }
   }

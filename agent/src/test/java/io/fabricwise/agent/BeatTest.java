@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three agents, each with a clock of its own, are polled as their own threads would. */
 class BeatTest {
@@ -49,22 +51,18 @@ class BeatTest {
     assertThat(devices).allMatch(device -> device.acknowledgedSeq() > 975);
   }
 
-  @Test
-  void slowRoundsComeLessOften() {
-    Agent agent = cluster.agent(new AgentOptions());
-    List<Device> many = IntStream.range(0, 90).mapToObj(i -> cluster.open(agent, "s-" + i)).toList();
-    keepTheBeat();
-    cluster.delayMicros = 400 * Times.MILLISECOND;
-    for (int i = 0; i < 6000; i++) {
-      if (i == 5000) {
-        cluster.stateFrames.clear();
+  @ParameterizedTest
+  @CsvSource({"12, 100", "59, 100", "60, 50", "120, 25", "5000, 25"})
+  void slowRoundsComeLessOften(long roundMillis, int framesInASecond) {
+    int frames = 0;
+    for (long now = 0, sentAt = -Times.SECOND; now < Times.SECOND; now += Beat.POLL_EVERY) {
+      if (!Beat.rests(now, now - sentAt, roundMillis * Times.MILLISECOND)) {
+        frames++;
+        sentAt = now;
       }
-      many.get(i / 3 % many.size()).insert(Samples.entry(i, i), null);
-      cluster.step();
     }
 
-    // The other agents' idle marks add a few.
-    assertThat(cluster.stateFrames).hasSizeBetween(3 * 15, 3 * 25 + 20);
+    assertThat(frames).isEqualTo(framesInASecond);
   }
 
   @Test

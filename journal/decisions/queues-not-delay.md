@@ -36,6 +36,16 @@ In virtual time, so each figure is exact.
 **A wrong guess:** that the length of the queue set the changes' wait. With precedence it is the size of one frame, which a round meets at each of its four turns on a thread.
 The smaller frames cost 12% of the packets that got through there.
 
+## The first live run
+
+At half load on 32 full cores, cc85c469 saved all 20 million packets a second until a node returned, where 075b8ad1 had saved 9 million. It still shed 5% in all. While one node was paused and another was behind,
+a fifth of the shards lacked a quorum for packets, and yet only 1 million a second got through. Two rules were wrong:
+
+| Rule | Why it was wrong | Now |
+|---|---|---|
+| A refused batch shrinks the window, if any reply was slow in the last 3 s | On a busy machine one always was, so the refusals of some shards closed the window for all | Only while the lane drains or probes, or has just found a queue |
+| Shed while the backlog is larger than when the spell began | That also holds all through the recovery from an outage | Only while less was saved than written over the last 5 s, and a probe has found a queue |
+
 ## Costs
 
 - Agents that share a thin line each take the others' queue for the way. So did the echoes.

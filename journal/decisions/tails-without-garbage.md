@@ -17,3 +17,8 @@ A tail was meant to keep its arrays when it is sealed, unless a reader had seen 
 Readers of sealed blocks alone take no snapshot now. A tail also grows once for a whole batch, and in two or three steps to the size of its last block.
 
 In the same step, counts blocks are checked without building their rows. That was 7% of what recording allocated.
+
+## What failed
+
+Checking packet blocks makes 6% of a node's garbage, in columns that the check never looks at. Decoding the hops' fields only as they are needed, and judging others by their stored bounds, took that from 18 to 14 bytes a packet.
+But it took 7.3 ns a packet against 7.05, so it was left out (`experiments/recording-trials/lazy-hop-columns.patch`). That garbage dies young, and costs little.

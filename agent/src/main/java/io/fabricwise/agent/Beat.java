@@ -5,8 +5,8 @@ import io.fabricwise.model.Times;
 /**
  * When an agent's own thread sends changes. A round costs the recorders some twenty wake-ups,
  * however little it holds, and rounds that begin together share them. So all agents poll at the
- * same moments of cluster time, and a busy link sends at every second one. While rounds are
- * slow it sends at every fourth or eighth, so that busy recorders get less to do. See
+ * same moments of cluster time, and a busy link sends at every second one. While rounds are slow it
+ * sends at every fourth or eighth, so that busy recorders get less to do. See
  * journal/decisions/one-beat.md.
  */
 final class Beat {

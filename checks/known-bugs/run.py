@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scripts that show the README's known issues, and lists each outcome.
+"""Runs the scripts that show the known issues, and lists each outcome.
 
 Each script is expected to fail: it exits 1 while its bug is there, 0 once it is gone, and 2 if it
 could not set up. This command fails if a bug is gone, so that its fix removes the script, or if a
@@ -34,6 +34,7 @@ def scripts() -> list[Path]:
 def mismatches() -> set[str]:
     """The bugs that are a known issue or have a test that is expected to fail, but not both."""
     issues = (CHECKOUT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    issues += (CHECKOUT / "docs/known-issues.md").read_text()
     listed = re.findall(ID, " ".join(re.findall(r"^- \*\*(.+?)\*\*", issues, re.MULTILINE)))
     tested = {script.name.partition("-")[0] for script in scripts()}
     for source in CHECKOUT.glob("*/src/test/**/*.java"):

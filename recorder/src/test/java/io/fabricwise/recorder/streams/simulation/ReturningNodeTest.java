@@ -11,6 +11,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.streams.peers.Readiness;
 import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.peer.Objection;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,6 +192,30 @@ class ReturningNodeTest extends Story {
 
     assertThat(device.acknowledgedSeq()).isEqualTo(device.lastSeq());
     assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void afterAPauseItAbstainsOnHolesWithoutObjectingAndFillsThem() {
+    save(a, entries(1, 1).setClaimed(true));
+    c.pause();
+    time.runFor(3 * SECOND);
+    save(a, entries(2, 2).setClaimed(true));
+    List<Objection> objections = new ArrayList<>();
+    cluster.network.filter =
+        (_, to, message) -> {
+          objections.addAll(message.getVotes().getObjectionsList());
+          return to.equals(c.name) && message.hasCopies() ? null : message;
+        };
+    c.resume();
+    time.runFor(300 * MILLISECOND);
+
+    save(a, entries(3, 3).setClaimed(true));
+    time.runFor(100 * MILLISECOND);
+    assertThat(objections).isEmpty();
+
+    cluster.network.filter = (_, _, message) -> message;
+    settle();
+    assertThat(shown(c)).hasSize(3);
   }
 
   @Test

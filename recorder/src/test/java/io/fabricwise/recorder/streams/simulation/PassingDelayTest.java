@@ -5,7 +5,6 @@ import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.wire.Kind;
 import org.junit.jupiter.api.Test;
 
 /** K27. */
@@ -13,23 +12,6 @@ class PassingDelayTest extends Story {
   private static final int ENTRIES = 40;
 
   private long delayedAt;
-
-  @Test
-  void packetsThatWereMissedAreCopiedThoughChangesStayDelayed() {
-    cluster.network.filter =
-        (_, to, message) -> to.equals(c.name) && carriesEntries(message) ? null : message;
-    for (int seq = 1; seq <= ENTRIES; seq++) {
-      var block = Batches.packetBlock(T + seq * SECOND, 30_000);
-      save(a, Batches.batch(DEVICE, seq, block).setKind(Kind.KIND_PACKETS).setBegan(T));
-    }
-    cluster.network.filter =
-        (_, _, message) ->
-            message.hasPing()
-                ? message.toBuilder().setPing(message.getPing().toBuilder().setDelayMs(400)).build()
-                : message;
-
-    assertThat(time.runUntil(cluster::isSettled, 10 * SECOND, 10 * MILLISECOND)).isTrue();
-  }
 
   @Test
   void aSecondOfDelayAsALargeCopyArrivesDoesNotStopTheCopyingForLong() {

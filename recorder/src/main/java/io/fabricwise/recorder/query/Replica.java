@@ -40,13 +40,18 @@ interface Replica {
 
   CompletableFuture<DeviceNames> devices();
 
+  /** The cluster's time by that node, or 0. Its news of sweeps has been heard by then. */
+  default CompletableFuture<Long> clock() {
+    return CompletableFuture.completedFuture(0L);
+  }
+
   /**
    * Whether a replica first catches up from its peers, and how long it waits for those that are up.
    */
   enum Refresh {
     NONE(Duration.ZERO),
     /** For a read that has a result, which may be a little old. */
-    BRIEF(Duration.ofMillis(500)),
+    BRIEF(Gather.BRIEF),
     /** For a read that has none without it. A slow peer must cost time, and not the answer. */
     PATIENT(Gather.LIMIT.minusMillis(500));
 

@@ -61,6 +61,11 @@ def serve_restored(
         fabricwise init --cluster other solo=127.0.0.1:{free_port()}
         echo "data_dir = $HOME/disk" >> other/hosts/solo/fabricwise.conf
         fabricwise restore monday --cluster other/hosts/solo""")
+    refusal = site.run(
+        "! FABRICWISE_JAVA_OPTS=-XX:MaxGCPauseMilis=50"
+        " timeout 60 fabricwise serve --cluster other/hosts/solo 2>&1"
+    )
+    assert "Unrecognized VM option" in refusal, refusal
     log = site.home / "serve.log"
     with log.open("w") as out:
         node = site.start("exec fabricwise serve --cluster other/hosts/solo", stderr=out)

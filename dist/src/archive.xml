@@ -34,6 +34,15 @@
       <directoryMode>0755</directoryMode>
     </fileSet>
     <fileSet>
+      <directory>../client/src/main/resources/io/fabricwise/client/local</directory>
+      <outputDirectory>libexec</outputDirectory>
+      <includes>
+        <include>node.options</include>
+      </includes>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+    <fileSet>
       <directory>../cli/target/lib</directory>
       <outputDirectory>lib</outputDirectory>
       <includes>

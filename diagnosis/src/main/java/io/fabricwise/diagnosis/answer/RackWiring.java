@@ -75,7 +75,7 @@ final class RackWiring {
     return path.flow().src().switches().stream()
         .filter(device -> !device.equals(lost.hops().getFirst().device()))
         .filter(device -> phase.switches().contains(device))
-        .filter(_ -> phase.lostShare(_ -> true) < 1 - 1e-9)
+        .filter(_ -> phase.lostShare() < 1 - 1e-9)
         .filter(device -> subnet(path, device, time).isEmpty())
         .filter(device -> hasUnseenParts.test(device))
         .map(

@@ -98,7 +98,7 @@ final class UnprovenLoss {
         leaks.stream()
             .map(Leak::path)
             .distinct()
-            .filter(path -> path.at(moment).lostShare(_ -> true) < 1 - 1e-9)
+            .filter(path -> path.at(moment).lostShare() < 1 - 1e-9)
             .toList();
     List<Entry> members =
         leaks.stream()

@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.causes;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Query;
@@ -9,9 +10,8 @@ import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Incident;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.model.StateRecord;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class LossOnset {
   private final ControlHistory past;
   private final @Nullable Long began;
   private final Branch first;
-  private final Map<Branch, Set<StateRecord>> origins = new HashMap<>();
+  private final IdentityHashMap<Branch, Set<StateRecord>> origins = new IdentityHashMap<>(2);
 
   LossOnset(ControlHistory past, Incident incident) {
     this.past = past;
@@ -54,13 +54,16 @@ final class LossOnset {
         branch,
         _ -> {
           Set<StateRecord> found = new HashSet<>();
+          long worked = requireNonNull(began) - 1;
           past.reads()
               .<Probe>completeEach(
-                  Trial.probes(branch.hops()),
+                  Sets.filter(
+                      Trial.probes(branch.hops()),
+                      probe -> !past.state().isUnchangedSince(Query.of(probe), worked)),
                   probe ->
                       past.reads()
                           .<StateRecord>each(
-                              past.turns(Query.of(probe), requireNonNull(began) - 1),
+                              past.turns(Query.of(probe), worked),
                               turn -> found.addAll(past.triggers(turn))));
           return found;
         });

@@ -126,6 +126,10 @@ final class Uncounted {
         if (from < end && needs.test(phase)) {
           needed.add(Range.closedOpen(Math.clamp(known.began(), from - lead, from), end));
         }
+        if (from <= all.getFirst().from()) {
+          // A rollout has a phase for each switch, and mostly only the last lacks any counts.
+          break;
+        }
         end = from;
       }
     }

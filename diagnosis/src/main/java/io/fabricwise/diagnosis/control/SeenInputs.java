@@ -1,7 +1,6 @@
 package io.fabricwise.diagnosis.control;
 
-import static java.util.Objects.requireNonNull;
-
+import io.fabricwise.diagnosis.control.KeyEvidence.Input;
 import io.fabricwise.model.StateRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,8 +17,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +31,21 @@ import org.jspecify.annotations.Nullable;
 public final class SeenInputs {
   private static final int MAX_VIEWS = 128;
 
+  /**
+   * What comes from another device is heard of after an app's own tuples, and the new after the
+   * old.
+   */
+  private static final Comparator<Input> LAST_HEARD =
+      Comparator.comparing((Input input) -> input.channel().app().equals(input.channel().device()))
+          .thenComparing(Input::version, StateRecord.ORDER.reversed());
+
   private final ControlHistory past;
   private final BatchedReads reads;
   private final DeviceKey place;
   private final List<Rulebook.Named> rules;
+  private final List<String> apps;
   private final @Nullable Fact recorded;
+  private final Likeness likeness;
 
   /** Set once it is enough for the rules to give an entry that forwards alike. */
   private boolean roughly;
@@ -44,27 +53,35 @@ public final class SeenInputs {
   /** One read that a rule made. */
   private record Lookup(InputView.Channel channel, Query query) {}
 
-  /** One version that a view may leave out or take in. */
-  private record Move(InputView.Channel channel, StateRecord version) {
-
-    /**
-     * What comes from another device is heard of after an app's own tuples, and the new after the
-     * old.
-     */
-    static final Comparator<Move> LAST_HEARD =
-        Comparator.comparing((Move move) -> move.channel.app().equals(move.channel.device()))
-            .thenComparing(Move::version, StateRecord.ORDER.reversed());
-  }
+  /** Through when a key had seen each channel for certain. */
+  private record LowerBounds(Map<String, Long> stated, Map<InputView.Channel, Long> cited) {}
 
   /**
    * @param rules those that may derive the key
    */
   public SeenInputs(ControlHistory past, DeviceKey place, List<Rulebook.Named> rules) {
+    this(past, place, rules, Likeness.NONE);
+  }
+
+  /**
+   * @param likeness is told all that the views owe to the key's being on this switch
+   */
+  public SeenInputs(
+      ControlHistory past, DeviceKey place, List<Rulebook.Named> rules, Likeness likeness) {
     this.past = past;
     this.reads = past.reads();
     this.place = place;
+    this.likeness = likeness;
     this.rules = rules.stream().filter(rule -> rule.mayDerive(reads, place.query())).toList();
-    recorded = past.asked(place);
+    apps = rules.stream().map(rule -> rule.app().device()).distinct().toList();
+    likeness.require(device -> Fact.tupleOf(past.evidence(place.on(device)).asked()));
+    recorded = past.evidence(place).asked();
+  }
+
+  /** What the key shows, and the same key must on a switch that is alike. */
+  private <T> T own(Function<DeviceKey, T> trait) {
+    likeness.require(device -> trait.apply(place.on(device)));
+    return trait.apply(place);
   }
 
   /** The view that leaves out least, or null if the record breaks the rules. */
@@ -73,6 +90,7 @@ public final class SeenInputs {
     if (agrees(newest, new LinkedHashSet<>())) {
       return newest;
     }
+    likeness.giveUp();
     InputView found = search(newest, lowerBounds(), newest);
     return found == null && readsTies(newest) ? betweenTies(newest) : found;
   }
@@ -96,7 +114,7 @@ public final class SeenInputs {
   public InputView until(long time) {
     ToLongFunction<InputView.Channel> lower = lowerBounds();
     InputView latest = Objects.requireNonNullElse(latest(), InputView.at(past.time()));
-    InputView heard = past.heardAt(place, time);
+    InputView heard = heardAt(time);
     InputView oldest =
         InputView.of(
             channel ->
@@ -108,11 +126,31 @@ public final class SeenInputs {
 
   /** The least that the key had seen by a time, whatever its last version shows. */
   public InputView beforeItsLast(long time) {
-    Map<InputView.Channel, Long> cited = new HashMap<>();
-    reads.<StateRecord>each(
-        lastVersions().stream().skip(1).toList(), version -> noteCited(version, cited));
-    InputView heard = past.heardAt(place, time);
+    InputView heard = heardAt(time);
+    Map<InputView.Channel, Long> cited =
+        own(key -> later(past.evidence(key).citedBeforeItsLast(), heard::time));
     return InputView.of(channel -> Math.max(heard.time(channel), cited.getOrDefault(channel, 0L)));
+  }
+
+  private InputView heardAt(long time) {
+    apps.forEach(app -> likeness.require(device -> Statements.on(past, app, place.on(device))));
+    return past.heardAt(place, time);
+  }
+
+  /**
+   * The citations that say more than the statements. Each switch also cites its own line of the
+   * inventory, which says nothing.
+   */
+  private Map<InputView.Channel, Long> later(
+      Map<InputView.Channel, Long> cited, ToLongFunction<InputView.Channel> stated) {
+    Map<InputView.Channel, Long> later = HashMap.newHashMap(2);
+    cited.forEach(
+        (channel, time) -> {
+          if (apps.contains(channel.app()) && time > stated.applyAsLong(channel)) {
+            later.put(channel, time);
+          }
+        });
+    return later;
   }
 
   /** Moves one channel at a time over its versions, nearest views first. */
@@ -131,7 +169,8 @@ public final class SeenInputs {
       if (agrees(view, lookups)) {
         return view;
       }
-      List<Move> moves = new ArrayList<>();
+      likeness.giveUp();
+      List<Input> moves = new ArrayList<>();
       versions(lookups, lower)
           .forEach(
               (channel, versions) -> {
@@ -141,10 +180,10 @@ public final class SeenInputs {
                         : versions.stream()
                             .filter(each -> at < each.time() && each.time() <= upper.time(channel)))
                     .findFirst()
-                    .ifPresent(version -> moves.add(new Move(channel, version)));
+                    .ifPresent(version -> moves.add(new Input(channel, version)));
               });
-      moves.sort(back ? Move.LAST_HEARD : Move.LAST_HEARD.reversed());
-      for (Move move : moves) {
+      moves.sort(back ? LAST_HEARD : LAST_HEARD.reversed());
+      for (Input move : moves) {
         InputView next =
             back
                 ? view.before(move.channel(), move.version())
@@ -177,14 +216,15 @@ public final class SeenInputs {
     State watched =
         State.perApp(
             app ->
-                query -> {
-                  if (query.device() != null) {
-                    lookups.add(new Lookup(InputView.Channel.of(app, query), query));
-                  }
-                  return seen.readBy(app).select(query);
-                });
+                seen.readBy(app)
+                    .noting(
+                        query -> {
+                          if (query.device() != null) {
+                            lookups.add(new Lookup(InputView.Channel.of(app, query), query));
+                          }
+                        }));
     List<DeclaredRule> texts = Rulebook.inForce(view.known(rules));
-    Derivation derived = Derivation.at(reads, texts, place, watched);
+    Derivation derived = Derivation.at(reads, texts, place, likeness.watching(watched));
     return roughly
         ? derived != null && SwitchRelations.alike(derived.fact().tuple(), Fact.tupleOf(recorded))
         : Derivation.agrees(derived, recorded);
@@ -216,58 +256,36 @@ public final class SeenInputs {
   }
 
   private ToLongFunction<InputView.Channel> lowerBounds() {
-    Map<String, Long> stated = new HashMap<>();
-    Map<InputView.Channel, Long> cited = new HashMap<>();
+    LowerBounds bounds = own(this::lowerBoundsOf);
+    return channel ->
+        Math.max(
+            bounds.stated().getOrDefault(channel.app(), past.time()),
+            bounds.cited().getOrDefault(channel, 0L));
+  }
+
+  private LowerBounds lowerBoundsOf(DeviceKey key) {
+    Map<String, Long> stated = HashMap.newHashMap(2);
+    KeyEvidence evidence = past.evidence(key);
     reads.both(
         () ->
             reads.<Rulebook.Named>each(
                 rules,
                 rule -> {
                   String app = rule.app().device();
-                  stated.put(app, Statements.on(past, app, place).through());
+                  stated.put(app, Statements.on(past, app, key).through());
                 }),
-        () -> reads.<StateRecord>each(lastVersions(), version -> noteCited(version, cited)));
-    return channel ->
-        Math.max(stated.getOrDefault(channel.app(), past.time()), cited.getOrDefault(channel, 0L));
-  }
-
-  /** A removal cites little, and a key never unsees, so the version before its last counts too. */
-  private List<StateRecord> lastVersions() {
-    StateRecord last = recorded == null ? past.lastVersion(place) : past.recordOf(recorded);
-    StateRecord before = last != null ? past.previous(last) : null;
-    return Stream.of(last, before).filter(Objects::nonNull).toList();
-  }
-
-  /**
-   * A cause that is cited by key stands for the newest version. Only the first is sure to have been
-   * seen.
-   */
-  private void noteCited(StateRecord version, Map<InputView.Channel, Long> cited) {
-    Rulebook.Named maker = past.rulebook().makerOf(version, place);
-    for (StateRecord cause : maker == null ? List.<StateRecord>of() : reads.causes(version)) {
-      StateRecord seen =
-          version.causes().contains(cause.id())
-              ? cause
-              : reads.versions(cause, past.time()).stream().findFirst().orElse(cause);
-      InputView.Channel channel = InputView.Channel.of(requireNonNull(maker).app().device(), cause);
-      // Where clocks differ, a cause may be dated before what set it off.
-      long time = past.triggers(seen).stream().mapToLong(StateRecord::time).max().orElseThrow();
-      cited.merge(channel, Math.max(seen.time(), Math.min(time, past.time())), Math::max);
-    }
+        evidence::cited);
+    return new LowerBounds(
+        stated,
+        later(evidence.cited(), channel -> stated.getOrDefault(channel.app(), past.time())));
   }
 
   private InputView newest() {
-    StateRecord next = past.deviations().isSlow() ? past.nextVersion(place) : null;
-    Rulebook.Named maker = next == null ? null : past.rulebook().ruleOf(next);
-    StateRecord trigger = next == null ? null : past.trigger(next);
     InputView all = InputView.at(past.time());
-    return maker == null || trigger == null || trigger.time() > past.time()
-        ? all
-        : all.before(InputView.Channel.of(maker.app().device(), asInput(trigger, maker)), trigger);
-  }
-
-  /** A deploy reaches a key by way of the text that it gave the rule. */
-  private StateRecord asInput(StateRecord trigger, Rulebook.Named rule) {
-    return past.describesApp(trigger) ? rule.texts().getLast().record() : trigger;
+    return past.deviations().isSlow()
+        ? own(key -> past.evidence(key).unseen())
+            .map(unseen -> all.before(unseen.channel(), unseen.version()))
+            .orElse(all)
+        : all;
   }
 }

@@ -10,6 +10,7 @@ import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.MemoryHistory;
@@ -26,14 +27,28 @@ import java.util.Map;
 final class Run implements Listener<RecordId> {
   static final String APP = "app";
 
-  record Write(String device, Op op, Tuple tuple) {}
+  record Write(String device, Op op, Tuple tuple, Source source) {
+    Write(String device, Op op, Tuple tuple) {
+      this(device, op, tuple, null);
+    }
+  }
 
   final MemoryHistory history = new MemoryHistory();
   final List<StateRecord> lines = new ArrayList<>();
   private final Map<String, Long> seqs = new HashMap<>();
+  private final Map<String, Integer> delays;
   private long time = 1;
 
   Run(Program program, List<Write> writes) {
+    this(program, writes, Map.of());
+  }
+
+  /**
+   * @param delays by how much these switches record late. After each write the app says what it has
+   *     sent, and they say what they have applied
+   */
+  Run(Program program, List<Write> writes, Map<String, Integer> delays) {
+    this.delays = delays;
     RecordId deploy =
         add(APP, Op.INSERT, said("deploy", "app", "a", "version", "1"), "", List.of()).id();
     program
@@ -48,14 +63,28 @@ final class Run implements Listener<RecordId> {
         rule -> say(said("rule", "name", rule.name(), "text", rule.text()), deploy));
     engine.commit();
     for (Write write : writes) {
-      lines.add(add(write.device(), write.op(), write.tuple(), "", List.of()));
+      lines.add(add(write.device(), write.op(), write.tuple(), "", List.of(), write.source()));
       if (write.op().adds()) {
         engine.insert(write.device(), write.tuple(), lines.getLast().id());
       } else {
         engine.delete(write.device(), write.tuple(), lines.getLast().id());
       }
       engine.commit();
+      if (!delays.isEmpty()) {
+        state(APP, "sent", "switch", "*");
+        long sent = time;
+        delays.keySet().forEach(device -> state(device, "applied", "app", APP, sent));
+      }
     }
+  }
+
+  private void state(String device, String relation, String key, String name) {
+    state(device, relation, key, name, time);
+  }
+
+  private void state(String device, String relation, String key, String name, long through) {
+    Tuple statement = Tuple.of(relation, Map.of(key, name), Map.of("through", through));
+    add(device, Op.INSERT, statement, "", List.of());
   }
 
   static List<Tuple> tuples(ControlHistory past, State state, Query query) {
@@ -74,13 +103,23 @@ final class Run implements Listener<RecordId> {
   }
 
   private StateRecord add(String device, Op op, Tuple tuple, String rule, List<RecordId> causes) {
+    return add(device, op, tuple, rule, causes, null);
+  }
+
+  private StateRecord add(
+      String device, Op op, Tuple tuple, String rule, List<RecordId> causes, Source source) {
+    long stamp = time++ + delays.getOrDefault(device, 0);
     RecordId id = new RecordId(device, 1, seqs.merge(device, 1L, Long::sum));
-    StateRecord record = new StateRecord(id, time++, op, tuple, rule, List.copyOf(causes), null);
+    StateRecord record = new StateRecord(id, stamp, op, tuple, rule, List.copyOf(causes), source);
     history.add(record);
     return record;
   }
 
   ControlHistory past() {
+    return past(time);
+  }
+
+  ControlHistory past(long moment) {
     TableSource none =
         new TableSource() {
           @Override
@@ -93,7 +132,7 @@ final class Run implements Listener<RecordId> {
         };
     return ControlHistory.of(
         new BatchedReads(history),
-        time,
+        moment,
         none,
         Map.of(APP, "a"),
         new Rulebooks(),

@@ -1,0 +1,49 @@
+# Replays while switches are late, and why an open fault is still judged for each asker
+
+## The problem
+
+The targets were 10 ms of CPU for a question, 50 at p99, and a storm that costs little more than its first question. The harness gave 39 ms and 9.9 MB.
+A live run of oncall showed what the harness hides. There, switches and their statements of what they have applied come late, so a replay works out what each key had seen.
+Finding where two such cuts part was 22% of the questions' CPU at half load and 44% at full load. So a busy cluster made its own questions dearer.
+
+## What was built
+
+| Change | What it does |
+|---|---|
+| Alike when late | What a key had seen is a step of its switch's `Likeness`, so late switches with like records share one replay. A key's own evidence is worked out once for all replays (`KeyEvidence`) |
+| Waiting together | A replay that waits for a read stands for its kind. The other 180 switches only ask for their own reads, and are not run up to the same place |
+| Edits of remarks | `RemarkFields` shows from the rules' text that a field, such as a tag, is only copied into remarks. Such an edit is not replayed as a possible earlier cause or as a change under way |
+| Rollouts | Three loops over a rollout's switches inside a loop over its phases now run once |
+| Repeats | One proof is closed once, a table that has not changed has no turns, and a name is not matched against the shape of an address |
+
+## Each change alone
+
+The harness, with every statement made to come 6 s late. 58 questions about faults, with the same answers byte for byte. The machine was very busy, so the bytes are surer than the times.
+
+| | Mean ms | Worst ms | Mean MB |
+|---|--:|--:|--:|
+| Before | 110 | 909 | 47.2 |
+| Alike when late, and waiting together | 94 | 517 | 26.9 |
+| With edits of remarks and rollouts too | 82 | 356 | 22.9 |
+
+With statements on time, all the changes take a question from 6.5 MB to 6.2, and p99 from 99 ms to 88. 2,039 answers were the same byte for byte.
+
+## Options for a storm
+
+| Option | Would save | Why not |
+|---|---|---|
+| Share a verdict unchecked | Nearly all | It once gave 51 wrong answers in 2,400 |
+| Share the replay, keyed by the versions that it read | At most a quarter of a storm's question, and 6.5% of the others | A withdrawal's replay reads all 22 tag lines, and one changes every 3 s. What was halfway applied depends on the asker's moment |
+| Share the spines' timeline too | With the above, at best 15 of 37 ms | Each source has its own switches, counts, proof and citations |
+
+These are estimates from profiles. **Neither was built, and the targets are missed.** In a live storm the search is 40% of a question and finding the loss 24%, and no method is over 1%.
+
+## What failed, and wrong guesses
+
+| Tried | Outcome |
+|---|---|
+| I took the flat profile for a cold compiler | 92% of samples were in fully compiled code |
+| Listing a rule's 22 bands only when needed | It changes which rules an answer says that it counted on |
+| Keeping the audit of deploys between questions | 15% of a question about an old withdrawal, but it depends on the moment. Not built |
+| One reader for the nine read layers | By the profile, 2 or 3%. Not built |
+| A "single" cause for a pin and a cut, in an overloaded run, looked like a search limit | It is repeated by any run in which routing hears of the cut 9 s late, and is right then: without the pin there would have been an outage too |

@@ -42,7 +42,7 @@ public final class CountedNode {
                   case "nodes" -> List.of(new Streams.NodeStatus(NAME, true, true));
                   case "now" -> store.now();
                   case "origin" -> Optional.empty();
-                  case "splitDevices" -> Set.of();
+                  case "splitDevices", "standingBy" -> Set.of();
                   case "refresh" -> CompletableFuture.completedFuture(Set.of());
                   default -> throw new UnsupportedOperationException(method.getName());
                 });

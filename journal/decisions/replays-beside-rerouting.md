@@ -26,7 +26,7 @@ The harness, with every statement made to come 6 s late. 58 questions about faul
 | Alike when late, and waiting together | 94 | 517 | 26.9 |
 | With edits of remarks and rollouts too | 82 | 356 | 22.9 |
 
-With statements on time, all the changes take a question from 6.5 MB to 6.2, and p99 from 99 ms to 88. 2,039 answers were the same byte for byte.
+With statements on time, all the changes take a question from 6.5 MB to 5.3. Its CPU was 23.5 ms and is 22 to 24, which is within the noise. 2,039 answers were the same byte for byte.
 
 ## Options for a storm
 

@@ -21,6 +21,6 @@ Each wait is the changes' p99 from 3 to 8 s after the death, in simulated time. 
 [C71](C71-repairs-of-packets-hold-up-changes.md) has the earlier work on it. No test measures the first 3 s after the death.
 A slow node and a death are two faults, so P29 does not demand the second.
 
-**Later.** The first of the two passes since [copies go ahead of rounds](../decisions/returning-nodes.md).
+**Later.** The first of the two passes since [copies go ahead of rounds](../decisions/returning-nodes.md), at 0.94 s. That is no cure: at five of twelve times of death it takes over a second.
 
 **Cost.** The five cases took 22 s on a busy machine.

@@ -42,8 +42,47 @@ A profile of the returned node in `oncall.yaml` showed no copying at all for ten
 The first patch had left a fault. While a third node was down, a check found the returning node to be no witness, and gave up at once. Now it waits, and that node copies the device first.
 The new timing also uncovered [L3100](../bugs/L3100-snapshot-votes-against-its-lock.md).
 
+A node that lags by a second is sent no proposals, and each stream that it had copied then has a hole again. A trace of its fetches showed it copying streams in further passes for as long as the first had taken.
+Each batch after a hole was decoded, and answered with an objection, which kept it behind. While no round needs it, it now abstains without decoding, and writes the batches that came early without decoding too.
+
+### On the tape
+
+Half load, dead for 40 s, on 16 cores of a machine whose other 16 were overloaded. **These runs do not separate the steps:** the start alone took from 7.6 to 14 s with the same replay, and the last two rows had profilers or other work beside them.
+
+| Code | Listening | State level | Packets too | Another paused: p99 of 2 s, ms | Its thaw: worst p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Standing by until it has the packets | 8.1 | 21 | 31 | 39 to 54 | 391 |
+| And copies ahead of rounds, and agents told | 7.6 | 25 | 34 | 25 to 43 | 373 |
+| The same, every node profiled | 10.3 | 34 | 47 | 41 to 49 | 259 |
+| And abstaining cheaply | 14.4 | Over 37 | 46 | 31 to 45 | 277 |
+
+The pause itself meets the aim of 100 ms, since two votes decide and an agent tries another node after four round trips. **The thaw and the return's first seconds do not.** The peers' compilers then take three cores, against one, and no stack of their protocol threads stands out.
+So recompiling after rarely taken branches is the suspect. It was not proved.
+
+Copies going ahead gained nothing on the tape. The returning node's protocol thread was backlogged at 55% of a core, waiting for one, and its compilers were busy for 25 s. The gain is in virtual time: behind 200 ms of queued work on each node,
+18 MB are copied within 5 s (`ReturningNodeTest`).
+
+## Not built: packets that rejoin at the head
+
+The plan was to take live packets at once and fill the hole later. It moves the same bytes, so the node has its packets no sooner. It would let packets be acknowledged while a second node is away.
+But packet blocks expire by their place in the journal, a replica's stream is a prefix to every rule of voting and refilling, and a hole reads as `expired`. All three would have to change. Copying the packets sooner came first.
+
 ## What failed
 
 - Replay on four threads gained nothing, except after a kill during catching up.
 - An ahead-of-time cache with two fetches for each peer brought state no sooner.
 - The second step gained nothing until the peers' "caught up" stopped flapping.
+- **Copying every node's packets faster while changes are delayed.** A node that is merely too slow then delays changes more once a death makes it necessary. The figures are the changes' p99 in `OverloadTest`, in virtual time, over twelve times of death.
+  So only a node that has been away gets the floor, and packets that a busy node has missed may stay on two copies while the delay lasts.
+
+  | Floor for packets | Mean, s | Worst, s |
+  |---|--:|--:|
+  | 64 KiB/s from each peer (kept) | 0.99 | 1.54 |
+  | Twice the writes (one time of death) | 1.65 | |
+  | A quarter of the time, unless a neighbour is down | 1.29 | 3.24 |
+  | The same, unless it was lately skipped (`experiments/catching-up/packets-a-quarter-of-the-time.diff`) | 1.12 | 1.45 |
+
+- Sealing after the replay instead of during it would save a third of a replay whose tails overflow. It breaks the bound on the replay's heap.
+- Turning frames away on the network's threads, before the loop has noticed a pause. A loop that is only held up looks the same, and the loop mostly notices first.
+
+Seed 1369 of `promisesHold` no longer sticks in a move. It is [C9040](../bugs/C9040-handover-waits-after-a-boot.md): a machine boots beside a dead one, and `node remove` ends the wait.

@@ -60,7 +60,7 @@ The pause itself meets the aim of 100 ms, since two votes decide and an agent tr
 So recompiling after rarely taken branches is the suspect. It was not proved.
 
 Copies going ahead gained nothing on the tape. The returning node's protocol thread was backlogged at 55% of a core, waiting for one, and its compilers were busy for 25 s. The gain is in virtual time: behind 200 ms of queued work on each node,
-18 MB are copied within 5 s (`ReturningNodeTest`).
+18 MB are copied within 5 s, against 2.5 MB (`ReturningNodeTest`).
 
 ## Not built: packets that rejoin at the head
 

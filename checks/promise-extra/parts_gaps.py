@@ -162,7 +162,8 @@ def late_gaps(part):
     for turn, kind in enumerate(rng.sample(kinds, len(kinds))):
         node, other = rng.sample(NODES, 2)
         pairs = [(turn * GAPS_AT_ONCE + n) % PAIRS for n in range(GAPS_AT_ONCE)]
-        since, until = now() - 5 * SECOND, now() - SECOND
+        # `why` reads 5 s beyond its window, and even that is to be marked before the fault.
+        since, until = now() - 10 * SECOND, now() - 7 * SECOND
         gaps = dict.fromkeys(pairs, (since, until, None))
         if not turn:
             threads += [loop(stop, lambda n=n: look(n), 0.05) for n in NODES * 2]

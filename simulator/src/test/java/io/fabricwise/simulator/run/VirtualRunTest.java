@@ -3,6 +3,7 @@ package io.fabricwise.simulator.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.model.answer.Answer;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scenarios in virtual time, answered by the real diagnosis. */
@@ -75,6 +77,42 @@ class VirtualRunTest {
 
     assertThat(Math.abs(asked.answer().at("/loss/share").asDouble() - 0.5)).isGreaterThan(0.07);
     assertThat(asked.score().right()).as(asked::describe).isTrue();
+  }
+
+  /** Rerouting passes through three apps. The same fabric without the pin shows what its undo does. */
+  @ParameterizedTest
+  @CsvSource({"1000, false", "3000, false", "3400, true"})
+  void aPinIsACauseOnlyOnceRoutingHasLeftTheDeadLink(int appMillis, boolean stillLosing)
+      throws IOException {
+    String pin =
+        "- {id: pin, at: 1, kind: config, file: te.conf, line: 5120,"
+            + " stmt: {type: route, devices: tor-0, dst: 'rack:9', via: agg-0-1}}";
+
+    JsonNode unpinned = tenSecondsAfterACut(appMillis, "");
+    JsonNode pinned = tenSecondsAfterACut(appMillis, pin);
+
+    assertThat(unpinned.at("/loss/ended").isNull()).isEqualTo(stillLosing);
+    assertThat(pinned.path("confirmed").asBoolean()).isTrue();
+    assertThat(pinned.path("relation").asText()).isEqualTo(stillLosing ? "single" : "joint");
+  }
+
+  private static JsonNode tenSecondsAfterACut(int appMillis, String pin) throws IOException {
+    Scenario scenario =
+        ScenarioReader.parse(
+            "slow routing",
+            """
+            duration_s: 60
+            fabric: {pod_groups: [{pods: 3, tors_per_pod: 4, planes: [0, 1]}], spines_per_plane: 2,
+                     propagation_ms: {app: [%d, %d], switch: [10, 10]}}
+            incidents:
+            - changes:
+              %s
+              - {id: cut, at: 30, kind: link_down, links: [[tor-0, agg-0-1]]}
+              questions:
+              - {at: 50, src: 0, dst: 9, about: [20, 40], truth: {verdict: cause, causes: [cut]}}
+            """
+                .formatted(appMillis, appMillis, pin));
+    return new VirtualRun(scenario).play(new Diagnoser()::why).getFirst().answer();
   }
 
   @Test

@@ -20,6 +20,11 @@ An agent still polls every 5 ms. So a lone change leaves as soon as before, and 
 
 The trials are `experiments/recording-trials/beat.patch`.
 
+## A slower beat for slow rounds
+
+Where rounds take 60 or 120 ms, a link sends every 20 or 40 ms. That adds at most a third to a wait, and takes up to three quarters of the rounds off recorders that are short of cores.
+**Its gain is not measured.** On the tape at full load, rounds were mostly too quick for it to begin: the replication threads took 2.8, 3.3 and 3.0 cores with it, and 3.2, 3.1 and 3.0 without, in turns.
+
 ## Wrong guesses
 
 - That holding messages for a moment would fold a beat into one envelope and one sync, and save as much again. It saved nothing. We believe that frames arrive too far apart on a busy machine.

@@ -22,3 +22,13 @@ In the same step, counts blocks are checked without building their rows. That wa
 
 Checking packet blocks makes 6% of a node's garbage, in columns that the check never looks at. Decoding the hops' fields only as they are needed, and judging others by their stored bounds, took that from 18 to 14 bytes a packet.
 But it took 7.3 ns a packet against 7.05, so it was left out (`experiments/recording-trials/lazy-hop-columns.patch`). That garbage dies young, and costs little.
+
+## The first live run
+
+One run each at half load, with other changes and JVM options between them, so this only points the way. Growing tails had been 26 MB a second for each node at 110,000 changes a second.
+At 200,000, c7608420 allocated 32 MB a second for tails, of which the packets, whose blocks are sealed within a tenth of a second, explain 30. Between two markings the old generation grew by about 25 MB a second, where it had grown by 50.
+
+**Pauses are still 70 ms at the median,** and in a collapse of the questions marking still falls behind. What is promoted then was not found: that needs a profile of the live heap.
+
+`HeapShare` now has every lasting budget in one place. They add up to 55% of the 6 GiB that a node has in the on-call run, where 2.3 to 3.0 GB are live, and to 90% of 2 GiB.
+Scaling them all to a half was not tried: it would take 10% from the forwarding index, whose misses cost far more than the collector does.

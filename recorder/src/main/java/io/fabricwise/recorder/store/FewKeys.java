@@ -21,7 +21,7 @@ record FewKeys(long through, Map<Tuple.Key, Long> firstSeqs, long heapBytes) {
   static final int MOST = 16;
   static final FewKeys NONE = new FewKeys(0, Map.of(), 512);
 
-  private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 256;
+  private static final long CACHE_BYTES = HeapShare.FEW_KEYS.bytes();
 
   /** A sweep or a repair changes the {@link Edition}, so nothing from before it is found. */
   record Search(int stream, long edition, String relation, KeyFilter filter, long liveSet) {}

@@ -34,3 +34,8 @@ I also tried to believe the home about gaps between incarnations. `CopyOrStoreTe
 
 The feed's tables never settled: loading them rose from 0.3 to 0.87 cores in two minutes, as they pushed each other out of their sixteenth of the heap. They were the workers' tables, which are asked by destination, and slices now serve those.
 So a select by destination no longer makes a node load a table of 8,192 records or more.
+
+## A pair stays with its node
+
+The client preferred a pair's node only among equals, so any request under way there sent the question elsewhere. The first question about a repaired withdrawal costs a node 170 ms, and later ones 40 to 60. A pair now leaves its node only if that has
+three more requests under way than another, or has lapsed. This was not timed.

@@ -1,0 +1,35 @@
+package io.fabricwise.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ServersTest {
+  private final Servers servers =
+      new Servers(
+          Stream.of(1, 2, 3).map(port -> URI.create("https://127.0.0.1:" + port)).toList(),
+          Path.of("unused"),
+          null);
+
+  @Test
+  void aPairStaysWithItsNodeUntilThatIsClearlyBusierOrHasLapsed() {
+    Server usual = first();
+    usual.underWay.set(2);
+    assertThat(first()).isSameAs(usual);
+
+    usual.underWay.set(3);
+    assertThat(first()).isNotSameAs(usual);
+
+    usual.underWay.set(0);
+    usual.probation.onOutcome(false);
+    assertThat(first()).isNotSameAs(usual);
+  }
+
+  private Server first() {
+    return servers.inOrder(Duration.ofSeconds(1), true, "17 903", null).get(0);
+  }
+}

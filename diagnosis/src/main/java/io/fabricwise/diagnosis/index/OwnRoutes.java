@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.diagnosis.read.TableIndex;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Tuple;
@@ -19,14 +21,12 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-import static java.util.Objects.requireNonNull;
-
 /**
  * One incarnation's routes whose keys no other switch had, such as those that are named after the
  * switch's own config line. In the {@link RouteDictionary} each would stay for good, and every
  * switch's look-up of that destination would go through it. Here they are one log of versions, in
- * order of time. A version is its destination and a <em>pattern</em>: the rest of the route, without
- * remarks, which many versions share. Not thread-safe.
+ * order of time. A version is its destination and a <em>pattern</em>: the rest of the route,
+ * without remarks, which many versions share. Not thread-safe.
  */
 final class OwnRoutes {
   /** A look-up goes through them all, so further keys go to the dictionary. */

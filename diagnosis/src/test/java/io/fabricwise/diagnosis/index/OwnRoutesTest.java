@@ -11,7 +11,6 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,7 +21,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnRoutesTest {
   private static final List<Prefix> PREFIXES =
-      Stream.of("10.0.1.0/24", "10.0.1.128/25", "10.0.2.0/24", "10.0.0.0/16", "0.0.0.0/0", "a00:100::/24", "fd00:0:0:1::/64", "fd00:0:0:1::1/128")
+      Stream.of(
+              "10.0.1.0/24",
+              "10.0.1.128/25",
+              "10.0.2.0/24",
+              "10.0.0.0/16",
+              "0.0.0.0/0",
+              "a00:100::/24",
+              "fd00:0:0:1::/64",
+              "fd00:0:0:1::1/128")
           .map(Prefix::parse)
           .toList();
 
@@ -86,7 +93,9 @@ class OwnRoutesTest {
       assertThat(seen.getFirst()).as("%s", select).isEqualTo(seen.getLast());
       var steady = numbered.steady(select.filter(), since, until);
       if (steady != null) {
-        assertThat(own.steady(select.filter(), since, until)).hasSameSizeAs(steady).containsAll(steady);
+        assertThat(own.steady(select.filter(), since, until))
+            .hasSameSizeAs(steady)
+            .containsAll(steady);
       } else {
         assertThat(own.steady(select.filter(), since, until)).isNull();
       }

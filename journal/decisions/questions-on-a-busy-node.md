@@ -39,3 +39,7 @@ So a select by destination no longer makes a node load a table of 8,192 records 
 
 The client preferred a pair's node only among equals, so any request under way there sent the question elsewhere. The first question about a repaired withdrawal costs a node 170 ms, and later ones 40 to 60. A pair now leaves its node only if that has
 three more requests under way than another, or has lapsed. This was not timed.
+
+## Tables that one question misses
+
+Two misses loaded a rack switch's members, and one question makes two. So a storm from 500 sources had 500 such tables read and kept, for nobody. The misses must now span a second.

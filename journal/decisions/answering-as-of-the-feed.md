@@ -47,3 +47,12 @@ This is weaker than a check: a node whose feed is over 150 ms behind another's c
 ## Slices after a sweep
 
 The prototype's slices stood aside for any device with a restart, gap or sweep, so for good after the first sweep. A slice now keeps the coverage that it was read with, and is read again once the device has another past, as the feed's tables are.
+
+## The first limit was a cliff
+
+A home that lacked any state was first believed only for marks under 1.5 s old, and gave way to a holder that lacked none. With the whole half load and a node dead, acknowledgements took 200 to 600 ms, and questions collapsed for a minute:
+95% read the spines from the store, at 85 to 114 ms in place of 34, which kept the marks late. Summaries for changes of home took 17% of the feed.
+
+The first suspect was `IndexReads.MOST_BEHIND`, of 1 s. But `FedAnswersTest` costs the same with marks 1.8 s late, and the stacks showed that the inventory had no live word at all. That this rule was the reason is inferred: the nodes' lag was not recorded.
+
+The limit is now 2.8 s, just under where a device counts as lagging. A home gives way only after a second with over 64 streams to copy.

@@ -9,6 +9,7 @@ import io.fabricwise.recorder.follow.SteppedFeed;
 import io.fabricwise.recorder.store.LocalHistory;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.DeviceNames;
+import java.lang.reflect.InvocationHandler;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,7 +35,7 @@ public final class CountedNode {
     Streams streams =
         Reflection.newProxy(
             Streams.class,
-            (_, method, _) ->
+            (proxy, method, arguments) ->
                 switch (method.getName()) {
                   case "self" -> NAME;
                   case "placement" -> placement;
@@ -44,7 +45,7 @@ public final class CountedNode {
                   case "origin" -> Optional.empty();
                   case "splitDevices", "standingBy" -> Set.of();
                   case "refresh" -> CompletableFuture.completedFuture(Set.of());
-                  default -> throw new UnsupportedOperationException(method.getName());
+                  default -> InvocationHandler.invokeDefault(proxy, method, arguments);
                 });
     Replica replica = counting(new LocalReplica(store, streams, Runnable::run));
     history = new ClusterHistory(streams, _ -> replica);

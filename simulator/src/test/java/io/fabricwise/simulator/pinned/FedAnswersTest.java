@@ -33,12 +33,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Questions through a node's real feed, index and caches, in virtual time. One node's feed is level
- * with the store, and the other's marks are a second late.
+ * with the store, and the other's marks are 1.8 s late.
  */
 class FedAnswersTest {
   private static final Path SCENARIO = Path.of("src/test/resources/pinned/oncall-small.yaml");
   private static final double STEP_SECONDS = 0.2;
-  private static final int STEPS_LATE = 5;
+  private static final int STEPS_LATE = 9;
 
   // For each question, on average: about a fifth more than the 3.6 and 132 that were counted.
   private static final double MOST_ROUNDS = 4.4;

@@ -1,4 +1,4 @@
-// `why --html`, opened from a file.
+// `why --html`, opened from a file. These run before page.spec.ts, whose last test kills nodes.
 
 import { join } from "node:path";
 import { pathToFileURL } from "node:url";

@@ -225,6 +225,9 @@ final class UnheardTime {
   /** Those that overlap {@code [from, to]}. */
   private List<Coverage.Hole> gaps(String device, long from, long to) {
     Coverage coverage = requireNonNull(history.including(List.of(device), to).get(device));
+    if (coverage.holes().isEmpty()) {
+      return List.of();
+    }
     return coverage.holes().stream()
         .filter(hole -> hole.reason() == Reason.GAP && hole.from() <= to && from < hole.to())
         .toList();

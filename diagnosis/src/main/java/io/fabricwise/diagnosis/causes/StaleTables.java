@@ -55,6 +55,9 @@ final class StaleTables {
             .filter(each -> !incident.excusedAsDown().test(each.device()))
             .filter(each -> past.state().completeThrough(each.device()) < began)
             .toList();
+    if (behind.isEmpty()) {
+      return behind;
+    }
     List<String> devices = behind.stream().map(Missing::device).toList();
     Set<Probe> updated = new HashSet<>();
     // A new entry leads to further looks, as a route does to its group.

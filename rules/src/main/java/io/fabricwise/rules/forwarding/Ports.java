@@ -69,8 +69,8 @@ public sealed interface Ports {
     @Override
     public int example() {
       int port = 1;
-      while (ports.contains(port)) {
-        port++;
+      for (int i = 0; i < ports.size() && ports.get(i) <= port; i++) {
+        port = Math.max(port, ports.get(i) + 1);
       }
       return port;
     }

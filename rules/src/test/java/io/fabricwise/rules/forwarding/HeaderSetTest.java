@@ -7,6 +7,7 @@ import io.fabricwise.model.packet.Header;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -37,6 +38,14 @@ class HeaderSetTest {
     }
     assertThat(one.overlaps(other)).isEqualTo(shared);
     assertThat(rest.isEmpty()).isEqualTo(!left);
+  }
+
+  @Property(tries = 100)
+  void theExampleOfSomePortsIsTheLeast(@ForAll long seed) {
+    Ports ports = new Ports.AllBut(new Random(seed).ints(8, 0, 6).boxed().toList());
+
+    assertThat(ports.example())
+        .isEqualTo(IntStream.range(0, 7).filter(ports::contains).min().orElseThrow());
   }
 
   private static HeaderSet some(Random random) {

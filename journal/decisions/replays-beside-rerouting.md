@@ -28,6 +28,9 @@ The harness, with every statement made to come 6 s late. 58 questions about faul
 
 With statements on time, all the changes take a question from 6.5 MB to 5.3. Its CPU was 23.5 ms and is 22 to 24, which is within the noise. 2,039 answers were the same byte for byte.
 
+Old and new code also gave the same 1,953 answers about 142 fresh generated incidents, mostly with windows that end within 4 s of a change.
+`AlikeSwitchesTest` fails 26 of its 79 cases if a likeness drops its conditions, but only one if a switch's own records are left out of its kind.
+
 ## Options for a storm
 
 | Option | Would save | Why not |

@@ -16,6 +16,7 @@ import io.fabricwise.rules.lang.RuleException;
 import io.fabricwise.rules.lang.Strata;
 import io.fabricwise.rules.plan.CompiledRule;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,8 +38,17 @@ public final class Engine<H> {
   private final Work work;
   private final Map<String, Declaration> declarations = new LinkedHashMap<>();
   private final Map<String, Table<H>> tables = new LinkedHashMap<>();
+  private final List<Table<H>> byNumber = new ArrayList<>();
+
+  /** Most commits change a few tables of a hundred, and so need not look at the others. */
+  private final BitSet changed = new BitSet();
+
   private final List<LiveRule<H>> rules = new ArrayList<>();
   private List<Stratum<H>> strata = List.of();
+
+  /** For each stratum, the number of its only table, or -1 if it is recursive. */
+  private int[] plainTables = {};
+
   private boolean deployed;
   private boolean committing;
 
@@ -99,6 +109,10 @@ public final class Engine<H> {
                     new Stratum<>(
                         each.relations().stream().map(this::table).toList(), each.recursive()))
             .toList();
+    plainTables =
+        strata.stream()
+            .mapToInt(each -> each.recursive() ? -1 : each.tables().getFirst().number)
+            .toArray();
     deployed = true;
   }
 
@@ -131,7 +145,8 @@ public final class Engine<H> {
 
   private void declare(Declaration declaration) {
     if (declarations.putIfAbsent(declaration.name(), declaration) == null) {
-      tables.put(declaration.name(), new Table<>(declaration));
+      byNumber.add(new Table<>(declaration, byNumber.size(), changed));
+      tables.put(declaration.name(), byNumber.getLast());
     }
   }
 
@@ -200,7 +215,11 @@ public final class Engine<H> {
     if (deployed) {
       emptyAbandonedRelations();
     }
-    for (Stratum<H> stratum : strata) {
+    for (int i = 0; i < plainTables.length; i++) {
+      if (plainTables[i] >= 0 && !changed.get(plainTables[i])) {
+        continue;
+      }
+      Stratum<H> stratum = strata.get(i);
       Table<H> first = stratum.tables().getFirst();
       if (stratum.recursive()) {
         if (stratum.tables().stream().anyMatch(table -> table.affected)) {
@@ -211,14 +230,18 @@ public final class Engine<H> {
       }
     }
     List<OutputUpdate<H>> outputs = new ArrayList<>();
-    for (Table<H> table : tables.values()) {
+    for (int i = changed.nextSetBit(0); i >= 0; i = changed.nextSetBit(i + 1)) {
+      Table<H> table = byNumber.get(i);
       if (table.affected && table.declaration.kind() == Declaration.Kind.OUTPUT) {
         outputs.add(new OutputUpdate<>(table, reporter));
       }
     }
     outputs.forEach(OutputUpdate::reportGains);
     outputs.reversed().forEach(OutputUpdate::reportLosses);
-    tables.values().forEach(Table::settle);
+    for (int i = changed.nextSetBit(0); i >= 0; i = changed.nextSetBit(i + 1)) {
+      byNumber.get(i).settle();
+    }
+    changed.clear();
     if (deployed) {
       settleRules();
     }

@@ -192,7 +192,7 @@ final class LiveRule<H> extends Versioned<H> {
 
   void affect() {
     affected = true;
-    table.affected = true;
+    table.affect();
   }
 
   void onRetirement(Runnable cleanup) {

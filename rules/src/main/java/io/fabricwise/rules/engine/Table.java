@@ -7,6 +7,7 @@ import io.fabricwise.model.Value;
 import io.fabricwise.rules.lang.Declaration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,12 @@ final class Table<H> {
   /** Whether any of its rules is affected, and so whether a commit must look at it at all. */
   boolean affected;
 
+  /** Its place in the order of declaration. */
+  final int number;
+
+  /** The engine's tables that are affected or touched, by number. */
+  private final BitSet changed;
+
   private final int[] keyColumns;
   private final Index<H> primary;
   private final Bucket<H> all = new Bucket<>();
@@ -36,7 +43,9 @@ final class Table<H> {
   private List<Row<H>> touched = new ArrayList<>();
   private int oldSize;
 
-  Table(Declaration declaration) {
+  Table(Declaration declaration, int number, BitSet changed) {
+    this.number = number;
+    this.changed = changed;
     this.declaration = declaration;
     keyColumns = IntStream.range(0, declaration.keyColumns()).toArray();
     primary = index(keyColumns);
@@ -122,8 +131,14 @@ final class Table<H> {
     touch(row);
   }
 
+  void affect() {
+    affected = true;
+    changed.set(number);
+  }
+
   private void touch(Row<H> row) {
     if (touched.isEmpty()) {
+      changed.set(number);
       readers.forEach(LiveRule::affect);
     }
     if (!row.touched) {

@@ -10,7 +10,10 @@ import io.fabricwise.rules.lang.Declaration;
 import io.fabricwise.rules.lang.Program;
 import io.fabricwise.rules.lang.RuleException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +31,7 @@ class EngineTest implements Listener<String> {
           .declarations();
 
   private final List<String> heard = new ArrayList<>();
+  private final Set<Tuple> instances = Collections.newSetFromMap(new IdentityHashMap<>());
   private Engine<String> engine = new Engine<>(this);
   private int version;
 
@@ -52,6 +56,15 @@ class EngineTest implements Listener<String> {
     assertThat(commit("-edge 1 3")).isEmpty();
     assertThat(commit("-line 1 3")).containsExactly("+route 1 7 [-line 1 3, +edge 1 7, r v1]");
     assertThat(commit("-edge 1 7")).containsExactly("-route 1 7 [-edge 1 7, r v1]");
+  }
+
+  @Test
+  void aFanOutGivesItsDevicesOneTuple() {
+    deploy("r: route(@S, K, V) :- line(@L, K, V), S in [\"a\", \"b\", \"c\"].");
+
+    assertThat(commit("+line 1 5", "+line 2 5")).hasSize(6);
+
+    assertThat(instances).hasSize(2);
   }
 
   @Test
@@ -228,6 +241,7 @@ class EngineTest implements Listener<String> {
   }
 
   private String hear(String sign, Tuple tuple, List<String> causes) {
+    instances.add(tuple);
     StringBuilder handle = new StringBuilder(sign + tuple.relation());
     for (int i = 0; i < tuple.shape().size(); i++) {
       handle.append(' ').append(tuple.get(i));

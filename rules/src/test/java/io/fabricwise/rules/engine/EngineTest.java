@@ -13,8 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Every relation here holds numbers on one device. A handle reads {@code +edge 1 2}. */
@@ -60,7 +60,7 @@ class EngineTest implements Listener<String> {
 
   @Test
   void aFanOutGivesItsDevicesOneTuple() {
-    deploy("r: route(@S, K, V) :- line(@L, K, V), S in [\"a\", \"b\", \"c\"].");
+    deploy("r: route(@S, K, V) :- line(@\"d\", K, V), S in [\"a\", \"b\", \"c\"].");
 
     assertThat(commit("+line 1 5", "+line 2 5")).hasSize(6);
 

@@ -62,7 +62,8 @@ class EngineTest implements Listener<String> {
   void aFanOutGivesItsDevicesOneTuple() {
     deploy("r: route(@S, K, V) :- line(@\"d\", K, V), S in [\"a\", \"b\", \"c\"].");
 
-    assertThat(commit("+line 1 5", "+line 2 5")).hasSize(6);
+    assertThat(commit("+line 1 5")).hasSize(3);
+    assertThat(commit("+line 2 5")).hasSize(3);
 
     assertThat(instances).hasSize(2);
   }

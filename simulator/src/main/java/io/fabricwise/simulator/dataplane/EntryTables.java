@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.dataplane;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -91,8 +93,9 @@ final class EntryTables {
   Tables forFlow(int hash) {
     return (relation, filter) -> {
       if (relation.equals(Relations.MEMBER)) {
-        Group group = groups.get(filter.equal().get("group"));
-        if (group == null || group.slots().length == 0) {
+        Group group = group(requireNonNull(filter.equal().get("group")));
+        if (group.slots().length == 0) {
+          group.seenEmpty = true;
           return List.of();
         }
         int picked = Math.floorMod(hash, group.slots().length);

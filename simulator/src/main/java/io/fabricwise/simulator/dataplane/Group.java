@@ -20,6 +20,9 @@ final class Group {
 
   int placedIn;
 
+  /** Whether the rules have ever found it without members, so that a class may rest on that. */
+  boolean seenEmpty;
+
   static long pack(long seq, int low) {
     return seq << 20 | low;
   }

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -87,6 +88,24 @@ class TemplatesEqualNaiveCaptureTest {
   @Property(tries = 20, shrinking = ShrinkingMode.OFF)
   void soDoesEachOfAPortThatSimulatedPairsDoNotUse(@ForAll long seed) {
     new TemplatesEqualNaiveCaptureTest().check(seed, 23);
+  }
+
+  @Example
+  void aNewGroupRetiresNoClassUnlessItWasFoundEmpty() {
+    wire();
+    int agg = FABRIC.above(0).getFirst();
+    int src = Addresses.rack(0).host(1).v4Address();
+    int dst = Addresses.rack(2).host(1).v4Address();
+    int other = Addresses.rack(3).host(1).v4Address();
+    install(0, route("main", Addresses.rack(3), "group", "odd"));
+    network.at(0).pass(src, dst, 443, 0);
+    assertThat(network.at(0).pass(src, other, 443, 0).outcome()).isEqualTo(Outcome.NO_ROUTE);
+
+    install(0, member("new", agg));
+    assertThat(network.plainClasses().cross(0, dst, 0, new Path())).isEqualTo(agg);
+
+    install(0, member("odd", agg));
+    assertThat(network.at(0).pass(src, other, 443, 0).next()).isEqualTo(agg);
   }
 
   private void check(long seed, int port) {

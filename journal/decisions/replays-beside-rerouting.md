@@ -26,7 +26,14 @@ The harness, with every statement made to come 6 s late. 58 questions about faul
 | Alike when late, and waiting together | 94 | 517 | 26.9 |
 | With edits of remarks and rollouts too | 82 | 356 | 22.9 |
 
-With statements on time, all the changes take a question from 6.5 MB to 5.3. Its CPU was 23.5 ms and is 22 to 24, which is within the noise. 2,039 answers were the same byte for byte.
+With statements on time the gain is small. Old and new code ran side by side, and gave the same 2,039 answers byte for byte:
+
+| Questions | Mean ms, before | After | p99, before | After | MB, before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| All 772 about some pairs, in a new process | 39.9 | 37.4 | 180 | 176 | 9.0 | 7.3 |
+| The same, a second time | 22.6 | 20.0 | 87 | 84 | 6.5 | 5.2 |
+| A third time | 19.5 | 17.9 | 83 | 72 | 6.5 | 5.2 |
+| Then every 17th, 1,267, which seldom repeat | 31.7 | 30.0 | 141 | 131 | 11.5 | 9.2 |
 
 Old and new code also gave the same 1,953 answers about 142 fresh generated incidents, mostly with windows that end within 4 s of a change.
 `AlikeSwitchesTest` fails 26 of its 79 cases if a likeness drops its conditions, but only one if a switch's own records are left out of its kind.
@@ -45,7 +52,7 @@ These are estimates from profiles. **Neither was built, and the targets are miss
 
 | Tried | Outcome |
 |---|---|
-| I took the flat profile for a cold compiler | 92% of samples were in fully compiled code |
+| I took the harness's flat profile for a cold compiler | 92% of its samples were in fully compiled code. A live node does seem colder, to judge by the time in C1's lambda captures |
 | Listing a rule's 22 bands only when needed | It changes which rules an answer says that it counted on |
 | Keeping the audit of deploys between questions | 15% of a question about an old withdrawal, but it depends on the moment. Not built |
 | One reader for the nine read layers | By the profile, 2 or 3%. Not built |

@@ -142,8 +142,9 @@ def late_gaps(part):
             seen[route] += answer["complete"]
         elif asked > acknowledged + SHOWN_AFTER:
             age, cut_off = (asked - acknowledged) / SECOND, "fabricwise-cut-off" in LAST.headers
-            case = f"{doing[0]}: {node} {route} {query}, {age:.1f} s after, cut off: {cut_off}"
-            claim("P11 P113", f"{route} inside a gap is incomplete", not answer["complete"], case)
+            case = f"{doing[0]}: {node} {route} {query}, {age:.1f} s after"
+            what = f"{route} inside a gap is incomplete" + ", on a cut-off node" * cut_off
+            claim("P11 P113", what, not answer["complete"], case)
 
     def repeat():
         first, second = random.sample([n for n in NODES if n != chains.avoided], 2)

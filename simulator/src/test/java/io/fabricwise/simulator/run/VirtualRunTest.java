@@ -79,7 +79,9 @@ class VirtualRunTest {
     assertThat(asked.score().right()).as(asked::describe).isTrue();
   }
 
-  /** Rerouting passes through three apps. The same fabric without the pin shows what its undo does. */
+  /**
+   * Rerouting passes through three apps. The same fabric without the pin shows what its undo does.
+   */
   @ParameterizedTest
   @CsvSource({"1000, false", "3000, false", "3400, true"})
   void aPinIsACauseOnlyOnceRoutingHasLeftTheDeadLink(int appMillis, boolean stillLosing)

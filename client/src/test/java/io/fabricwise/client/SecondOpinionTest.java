@@ -122,19 +122,21 @@ class SecondOpinionTest {
   }
 
   @Test
+  void soDoAnyNumberOfThem() throws Exception {
+    assertThat(ask(serve(standingBy(), standingBy(), standingBy(), answer(200, 2)))).isEqualTo("2");
+  }
+
+  @Test
   void unlessAllDo() throws Exception {
     assertThat(ask(serve(standingBy(), standingBy()))).isEqualTo("1");
   }
 
   private HttpHandler standingBy() {
-    return exchange -> {
-      if (exchange.getRequestHeaders().containsKey(ClusterApi.HAND_ON_HEADER)) {
-        exchange.getResponseHeaders().add(ClusterApi.HAND_ON_HEADER, "true");
-        answer(503, Map.of("error", "behind")).handle(exchange);
-      } else {
-        answer(200, 1).handle(exchange);
-      }
-    };
+    return exchange ->
+        (exchange.getRequestHeaders().containsKey(ClusterApi.OTHERS_HEADER)
+                ? answer(503, Map.of("error", "catching up"))
+                : answer(200, 1))
+            .handle(exchange);
   }
 
   @Test

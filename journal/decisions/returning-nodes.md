@@ -62,6 +62,14 @@ So recompiling after rarely taken branches is the suspect. It was not proved.
 Copies going ahead gained nothing on the tape. The returning node's protocol thread was backlogged at 55% of a core, waiting for one, and its compilers were busy for 25 s. The gain is in virtual time: behind 200 ms of queued work on each node,
 18 MB are copied within 5 s, against 2.5 MB (`ReturningNodeTest`).
 
+### In `oncall.yaml`
+
+One run at half load, on a 32-core machine that was a third slower than usual and had 50 threads waiting for a core. It had the first two rows above. The restart took 12.6 s, from 22 to 31, and **catching up still took 100 s.**
+The node was also the one that is paused later, before it had caught up. Its profile showed two causes, which were mended after that run:
+
+- It still spent a core on questions. The client had said that it has other nodes only until two had handed the question on, which in overload is soon. It now says so in a header of its own, without that limit.
+- Its copying threads took 0.3 cores. The peers were delayed, so it copied at the floor of twice the writes. They were delayed partly because they did its work. The floor while it stands by is now eight times for state, and four for packets. Neither figure was tuned.
+
 ## Not built: packets that rejoin at the head
 
 The plan was to take live packets at once and fill the hole later. It moves the same bytes, so the node has its packets no sooner. It would let packets be acknowledged while a second node is away.

@@ -27,3 +27,6 @@ A member with neither `group` nor `next` may be of another relation, and is name
 **Tests.** `aMisspelledMemberBesideASoundOneIsNamed` was expected to fail. `anEntryThatLacksAFieldIsNamedOnAnySwitchOfThePath` is new. `PipelineTest` demanded the error, and now demands that `EntryCheck` names the field.
 
 **Cost.** For each switch that the index does not serve, as in an old window or with `--save`, one read of all its members, in one batch. It was not measured at scale. Earlier evidence lacks those reads, and shows its saved answer.
+
+**At scale.** An aggregation switch has 5,000 members. When late marks made questions pass the index over, those reads took 22 to 36% of their CPU. Late marks [no longer do that](../decisions/answering-as-of-the-feed.md).
+And an index that is behind, or too young for the window, still spares the read if a replica says that the members have not changed since. `FedAnswersTest` limits the records that a question reads.

@@ -56,3 +56,8 @@ A home that lacked any state was first believed only for marks under 1.5 s old, 
 The first suspect was `IndexReads.MOST_BEHIND`, of 1 s. But `FedAnswersTest` costs the same with marks 1.8 s late, and the stacks showed that the inventory had no live word at all. That this rule was the reason is inferred: the nodes' lag was not recorded.
 
 The limit is now 2.8 s, just under where a device counts as lagging. A home gives way only after a second with over 64 streams to copy.
+
+## Not built: the control plane by id
+
+The plan had a further step: hold the apps' main devices by id, and put the switches' `applied` and members in the first round. Live, at half load with all well, a question already made 1.96 rounds to peers, which took 16 of its 84 ms.
+In the harness, ids of main devices are 0.55 of 3.4 rounds. Holding them would add about 90,000 records of the routing app alone to every node, whose collector is already a limit. So `RoutesOnce` stays too.

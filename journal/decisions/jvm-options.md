@@ -48,7 +48,7 @@ c05faec3, the whole scenario, two runs, with a reserve of 25%. That commit also 
 
 | Options | Collector's cores | Median pause, ms | Failed evacuations | Full collections |
 |---|---|---|---|---|
-| Before, at eeab82d4, in 30 nodes' runs | 0.45 to 0.64 | 55 to 97 | 1 to 32 | 0 to 4; some in 24 |
+| Before, at eeab82d4, in 30 nodes' runs | 0.45 to 0.64 | 55 to 97 | 1 to 32 | 0 to 4; some in 25 |
 | The reserve alone, chosen | 0.43 | 53 | 4 | 0 |
 | Young of at most 25%, a reserve of 20% | 0.37 | 44 | 0 | 0 |
 | Tenuring at 4 | 0.43, 0.44 | 64, 73 | 0, 3 | 0 |

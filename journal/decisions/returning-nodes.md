@@ -70,6 +70,11 @@ The node was also the one that is paused later, before it had caught up. Its pro
 - It still spent a core on questions. The client had said that it has other nodes only until two had handed the question on, which in overload is soon. It now says so in a header of its own, without that limit.
 - Its copying threads took 0.3 cores. The peers were delayed, so it copied at the floor of twice the writes. They were delayed partly because they did its work. The floor while it stands by is now eight times for state, and four for packets. Neither figure was tuned.
 
+On a machine of the usual speed, two runs of c05faec3, which also lacks those two changes, served after 7 and 5 s and caught up after 29 and 27. Six runs of eeab82d4 had taken 19 to 25 s and 31 to 99. Other work came between the two, so not all of that gain is from here.
+
+Their worst waits, a p99 of 1.9 and 4.2 s, came with the pause, which falls in a storm. The client's budget paid for 20 second requests, and the frozen node's other questions waited 2 s or more for theirs. A second request is now free once one node alone has been silent for 300 ms.
+That cause was read from the code, and the gain is not yet measured.
+
 ## Not built: packets that rejoin at the head
 
 The plan was to take live packets at once and fill the hole later. It moves the same bytes, so the node has its packets no sooner. It would let packets be acknowledged while a second node is away.

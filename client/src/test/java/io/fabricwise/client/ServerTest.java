@@ -15,7 +15,7 @@ class ServerTest {
   private static Server silent(String url) {
     Server server = new Server(URI.create(url));
     server.overdue.incrementAndGet();
-    server.repliedAtNanos -= 2 * PATIENCE.toNanos();
+    server.repliedAtNanos = System.nanoTime() - 2 * PATIENCE.toNanos();
     return server;
   }
 

@@ -3,7 +3,8 @@
 ## The problem
 
 At half of oncall.yaml's load the simulator took 7 to 8.6 cores and ended 10 to 96 s behind, where a run may be 3. So the main job could not hold, whatever the recorders did.
-The aim was the full load on time in 7 cores. **Without recorders it is now on time, but in 8 to 9 cores of a busy machine.**
+The aim was the full load on time in 7 cores. **That is missed:** without recorders it was on time for the first 45 s, in 8 to 10 cores of a busy machine.
+Beside recorders at half load it takes 6 cores, where it took 8.6.
 
 Unless they say otherwise, the figures are single runs of `scripts/measure-simulator`, with the busy phase moved to second 2, on 8 or 16 cores of a 32-core EPYC virtual machine whose other cores were
 overloaded. One build's speed varied by 30% within half an hour. So only runs that were made side by side are compared, and a difference under 5% means nothing.
@@ -54,6 +55,10 @@ The census of 075b8ad1 and of the replayed trains, side by side at half load, fo
 | Distinct pairs in the 20 s; share of the busiest 1 and 1,000 | 513,309; 3.58 and 38.06% | 513,298; 3.57 and 38.02% |
 
 Batches and blocks are 2 to 4% fewer. Both depend on when threads wake, and the old version had 9 cores to the new one's 7. The run-to-run spread was not measured.
+
+A second pair, of the final code on 1,632 switches at 0.15 of the load, agreed within 0.5% on records, templates, packets, rows and bytes. It had 0.6% more packet blocks, and again 3.5% fewer state batches, though the agent's
+sender had changed too. In both pairs, the sampled blocks had 4 to 9% more distinct paths and templates. That may be the sample, which is one block in 32. **At that size, and with one collector, old and new took the same CPU.**
+
 At second 170 a busy switch no longer writes again those templates that its agent had forgotten.
 
 A tape is used only above a million packets a second, so no small scenario's traffic changes. That had stopped [an earlier try](../../experiments/simulator-trials/packets-drawn-ahead.diff).

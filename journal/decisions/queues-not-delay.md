@@ -46,6 +46,9 @@ a fifth of the shards lacked a quorum for packets, and yet only 1 million a seco
 | A refused batch shrinks the window, if any reply was slow in the last 3 s | On a busy machine one always was, so the refusals of some shards closed the window for all | Only while the lane drains or probes, or has just found a queue |
 | Shed while the backlog is larger than when the spell began | That also holds all through the recovery from an outage | Only while less was saved than written over the last 5 s, and a probe has found a queue |
 
+With these, one run of 0f76e6ac dropped no packet, through the kill, the return and the pause, on cores that were so full that the simulator fell 45 s behind. It offered 16.7 of the 20 million a second.
+Other work went into that commit too. Changes of some shards still waited 12 s during the pause, since the node that had returned took 99 s to catch up.
+
 ## Costs
 
 - Agents that share a thin line each take the others' queue for the way. So did the echoes.

@@ -1,0 +1,32 @@
+# The feed's marks, returning nodes and replayed traffic, tried by a model that wrote none of them
+
+It read the changes since 075b8ad1, and ran clusters of three or four real processes on an overloaded machine. No time here means anything, and no run was near the main job's size.
+
+## On real processes
+
+| Part of `checks/promise-extra` | Faults | Result |
+|---|---|---|
+| `late_spools` | Pause, kill, cut, empty and old disks, with 92 late spools | Held. 1,424 complete answers were as on a fresh node |
+| `agents_in_faults` | Real agents among faults | Held, and so did the simulator's promises |
+| `late_gaps`, new | Eleven kinds, each with a return over a thin cable | Two breaks, below |
+
+- **[W3700](../bugs/W3700-old-mark-hid-a-late-gap.md):** a replica that was behind hid a gap. It is older than these changes. What remains of it is W3701.
+- **A stated window came back shorter on another node,** by up to 2.5 s, beside a broken link: 13 of 1,766 repeats, 18 of 1,774 and 9 of 2,227. 075b8ad1 had none in 2,066.
+  It came with [answering as of the feed](../decisions/answering-as-of-the-feed.md). The simulator's `deterministic` check cannot see it, since it does not compare windows.
+
+[Two answers that were graded wrong](two-wrong-grades-at-full-load.md) were right.
+
+## Were any judges or tests made easier?
+
+| Change | Verdict |
+|---|---|
+| `incidents` in `agents_in_faults`: any example, and a lower `losing` for an incident of the last 8 s | Right. docs/incidents.md allows both, and more. The example must still give the row's causes. The part passed with the rule |
+| `durable` asks again for 30 s | Right. Only a reply that cannot tell is repeated, and `fresh` still takes the first |
+| `LongerWayTest` now demands that slow rounds shed nothing | A reversed rule, with [its reasons](../decisions/queues-not-delay.md). It also bounds memory |
+| `FeedTest` waits 2 s for a silent home, not 1 | Follows the longer trust. `late_gaps` holds that to the promise |
+| `StatedEndTest` lost two assertions | They counted diagnoses and checks of a class that is gone |
+| Scenarios and the pinned answers | No scenario changed, and none of 458 digests |
+
+## Not tried
+
+Power loss; a real overload of packets, beyond reading the agent's new throttle; a drained node that is long absent under load; the diagnosis's shared replays, beyond the pinned digests.

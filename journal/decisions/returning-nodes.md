@@ -75,6 +75,9 @@ On a machine of the usual speed, two runs of c05faec3, which also lacks those tw
 Their worst waits, a p99 of 1.9 and 4.2 s, came with the pause, which falls in a storm. The client's budget paid for 20 second requests, and the frozen node's other questions waited 2 s or more for theirs. A second request is now free once one node alone has been silent for 300 ms.
 That cause was read from the code, and the gain is not yet measured.
 
+A further run, of 0f76e6ac with other thread priorities, served after 11.4 s and **caught up after 99**. It had the cheap abstaining, but not the header or the higher floor. The node had next to no questions for 40 s, and was still copying state after 52.
+Its protocol thread took 0.6 to 0.8 of a core all through, and its compilers as much. So the two changes may not be enough. Next to try: send it no proposals until the first pass has ended, and index copied blocks later, which is 29% of the copying.
+
 ## Not built: packets that rejoin at the head
 
 The plan was to take live packets at once and fill the hole later. It moves the same bytes, so the node has its packets no sooner. It would let packets be acknowledged while a second node is away.

@@ -6,6 +6,6 @@ A ToR that lacks a link gets an ECMP group of its own, on every switch. A switch
 Their templates were already recorded, so nearly all of that work gave the recorders nothing. No record or answer was wrong.
 
 **Fix.** A group notes whether the rules have ever found it empty. Only then can a class rest on that, and only then does its first member retire the switch's classes.
-A group that empties still retires them all, so repairing such a link is as dear as failing it was. oncall.yaml repairs none.
+A group that empties, as when the link is repaired, retires only the classes that go by it.
 
-**Tests.** `TemplatesEqualNaiveCaptureTest.aNewGroupRetiresNoClassUnlessItWasFoundEmpty`, and the properties beside it, which add and remove members at random.
+**Tests.** `TemplatesEqualNaiveCaptureTest.aGroupThatComesOrGoesLeavesTheOtherGroupsClasses`, and the properties beside it, which add and remove members at random.

@@ -91,7 +91,7 @@ class TemplatesEqualNaiveCaptureTest {
   }
 
   @Example
-  void aNewGroupRetiresNoClassUnlessItWasFoundEmpty() {
+  void aGroupThatComesOrGoesLeavesTheOtherGroupsClasses() {
     wire();
     int agg = FABRIC.above(0).getFirst();
     int src = Addresses.rack(0).host(1).v4Address();
@@ -106,6 +106,11 @@ class TemplatesEqualNaiveCaptureTest {
 
     install(0, member("odd", agg));
     assertThat(network.at(0).pass(src, other, 443, 0).next()).isEqualTo(agg);
+
+    network.at(0).pass(src, dst, 443, 0);
+    remove(0, member("odd", agg));
+    assertThat(network.plainClasses().cross(0, dst, 0, new Path())).isEqualTo(agg);
+    assertThat(network.at(0).pass(src, other, 443, 0).outcome()).isEqualTo(Outcome.NO_ROUTE);
   }
 
   private void check(long seed, int port) {

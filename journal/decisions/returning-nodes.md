@@ -78,6 +78,10 @@ That cause was read from the code, and the gain is not yet measured.
 A further run, of 0f76e6ac with other thread priorities, served after 11.4 s and **caught up after 99**. It had the cheap abstaining, but not the header or the higher floor. The node had next to no questions for 40 s, and was still copying state after 52.
 Its protocol thread took 0.6 to 0.8 of a core all through, and its compilers as much. So the two changes may not be enough. Next to try: send it no proposals until the first pass has ended, and index copied blocks later, which is 29% of the copying.
 
+In that run the pause met the node still behind, and some streams had no acknowledgement for its 12 s. The cause was not traced.
+
+At full load on five machines of 8 cores, 0b5437b9, which has the header and the higher floor, recorded 99.3%. The node served after 7 s and **caught up after 108**. Acknowledgements took 1.7 s at p99. Before this work, some had stopped for as long as a node was dead.
+
 ## Not built: packets that rejoin at the head
 
 The plan was to take live packets at once and fill the hole later. It moves the same bytes, so the node has its packets no sooner. It would let packets be acknowledged while a second node is away.

@@ -72,6 +72,9 @@ public class Extract {
     if (event.getThread() instanceof RecordedThread thread) {
       line.append("\tthread=").append(thread.getJavaThreadId());
     }
+    if (event.hasField("method") && event.getValue("method") instanceof RecordedMethod method) {
+      line.append("\tmethod=").append(method.getType().getName().replaceAll(".*\\.", "")).append('.').append(method.getName());
+    }
     for (var field : event.getFields()) {
       if (!Set.of("startTime", "duration").contains(field.getName()) && !(event.getValue(field.getName()) instanceof RecordedObject)
           && event.getValue(field.getName()) instanceof Object value) {

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three agents, each with a clock of its own, are polled as their own threads would. */
 class BeatTest {
@@ -19,7 +21,7 @@ class BeatTest {
           .mapToObj(i -> cluster.open(cluster.agent(new AgentOptions()), "tor-" + i))
           .toList();
 
-  BeatTest() {
+  private void keepTheBeat() {
     cluster.run(Times.SECOND);
     Map<Agent, Long> dueAt = new HashMap<>();
     cluster.poller =
@@ -33,6 +35,7 @@ class BeatTest {
 
   @Test
   void busyAgentsSendTogetherEveryTenMilliseconds() {
+    keepTheBeat();
     Set<Long> moments = new HashSet<>();
     for (int i = 0; i < 1000; i++) {
       int serial = i;
@@ -48,8 +51,23 @@ class BeatTest {
     assertThat(devices).allMatch(device -> device.acknowledgedSeq() > 975);
   }
 
+  @ParameterizedTest
+  @CsvSource({"12, 100", "59, 100", "60, 50", "120, 25", "5000, 25"})
+  void slowRoundsComeLessOften(long roundMillis, int framesInASecond) {
+    int frames = 0;
+    for (long now = 0, sentAt = -Times.SECOND; now < Times.SECOND; now += Beat.POLL_EVERY) {
+      if (!Beat.rests(now, now - sentAt, roundMillis * Times.MILLISECOND)) {
+        frames++;
+        sentAt = now;
+      }
+    }
+
+    assertThat(frames).isEqualTo(framesInASecond);
+  }
+
   @Test
   void aLoneChangeWaitsForOnePollOnly() {
+    keepTheBeat();
     for (int i = 0; i < 10; i++) {
       cluster.run(31 * Times.MILLISECOND);
       cluster.stateFrames.clear();

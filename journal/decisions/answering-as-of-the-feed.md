@@ -42,7 +42,7 @@ Other callers are answered from the replicas. A new home now takes over within 5
 Another node may have answered for the whole window from a frame that this one has yet to take. Awaiting each home's *next* frame would cost 25 ms on average. But a home's frames are at least a tick apart, so a node whose last frame is less than a tick older than the
 question lacks none. It waits only while a frame is on its way, and gives a silent home up after 150 ms. Counts that are short of the end are compared across replicas. `InventoryChecks` is gone.
 
-This is weaker than a check: a node whose feed is over 150 ms behind another's can shorten a window that the other gave whole. The shorter answer is true of its own window.
+I first did so for any end of the last 3 s, which broke `deterministic` ([C3302](../bugs/C3302-repeat-was-shortened-to-the-feed.md)). It now applies only to an end that was "now" when the question was asked. A shortened older one is checked, as before.
 
 ## Slices after a sweep
 

@@ -57,8 +57,8 @@ public final class CountedNode {
     feed.step();
   }
 
-  public Answer why(Question question) {
-    asking = true;
+  public Answer why(Question question, boolean counted) {
+    asking = counted;
     Answer answer =
         PresentEnd.ask(
             history,

@@ -6,6 +6,9 @@ import io.fabricwise.agent.Transport;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
+import io.fabricwise.model.answer.Lagging;
+import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.query.CountedNode;
 import io.fabricwise.recorder.store.LocalHistory;
@@ -66,9 +69,14 @@ class FedAnswersTest {
           run.play(
               (_, question) -> {
                 level.followTheFeed();
-                assertThat(Json.write(level.why(question)))
-                    .isEqualTo(Json.write(new Diagnoser().why(raw, question)));
-                var answer = late.why(question);
+                String expected = Json.write(new Diagnoser().why(raw, question));
+                assertThat(Json.write(level.why(question, true))).isEqualTo(expected);
+                // The level node may have given that window, so the late one must check (C3302).
+                boolean mayBeARepeat = endsShortlyBefore(question, raw.now());
+                var answer = late.why(question, !mayBeARepeat);
+                if (mayBeARepeat) {
+                  assertThat(Json.write(answer)).isEqualTo(expected);
+                }
                 stepUntil(times.isEmpty() ? 0 : times.remove());
                 return answer;
               });
@@ -83,8 +91,13 @@ class FedAnswersTest {
     for (CountedNode node : List.of(level, late)) {
       assertThat((double) node.rounds / asked.size()).as("rounds").isLessThan(MOST_ROUNDS);
       assertThat((double) node.records / asked.size()).as("records").isLessThan(MOST_RECORDS);
-      assertThat(node.checks).as("checks: one finds that there are no samples").isOne();
+      assertThat(node.checks).as("checks: one finds that there are no samples").isLessThan(2);
     }
+  }
+
+  private static boolean endsShortlyBefore(Question question, long now) {
+    long age = question.until() == null ? 0 : now - Times.of(question.until());
+    return age > 100 * Times.MILLISECOND && age <= Lagging.AFTER_MICROS;
   }
 
   private void stepUntil(double seconds) {

@@ -43,6 +43,7 @@ Another node may have answered for the whole window from a frame that this one h
 question lacks none. It waits only while a frame is on its way, and gives a silent home up after 150 ms. Counts that are short of the end are compared across replicas. `InventoryChecks` is gone.
 
 This is weaker than a check: a node whose feed is over 150 ms behind another's can shorten a window that the other gave whole. The shorter answer is true of its own window.
+But `deterministic` (P20) makes no such exception. `StatedEndTest` still demands the whole window only of a fabric whose inventory is not live, so no test holds a live one to it.
 
 ## Slices after a sweep
 

@@ -54,3 +54,4 @@ Other work went into that commit too. Changes of some shards still waited 12 s d
 - Agents that share a thin line each take the others' queue for the way. So did the echoes.
 - In true overload the third replica may fall behind on packets, and copies them later. Agents no longer slow down for it.
 - `roundsThatStaySlowAreStillOverload` asserted the rule that was given up. Its opposite replaces it, and the thin line's test now also demands that packets are held back and shed.
+  A second model read both, and judged them as strict about what is still promised, with one exception: the old test brought its overload after the agent had learned a longer way. No test now puts a real queue after one.

@@ -31,7 +31,7 @@ L600's passed because its cause was never shown, so it did not reach its moment.
 | `split`, `split_drained` | New: [L9024](../bugs/L9024-two-contents-for-one-id.md) on real processes, by a snapshot of a running node | Both hold |
 | W1320's two seeds in `sim generate` | **Unchanged.** The judge errs on the strict side, and each seed needs its own change to the oracle | |
 
-**One comparison was loosened, and awaits another reader.** `agents_in_faults` found 2 of 14 complete `incidents` lists unlike the fresh node's. In one, `example` was another pair of the same incident.
+**One comparison was loosened.** A second model read it against `docs/incidents.md`, and found that it allows no more than that does. `agents_in_faults` found 2 of 14 complete `incidents` lists unlike the fresh node's. In one, `example` was another pair of the same incident.
 In the other, `losing` was 0 for 1, 4.5 s after the loss began. The manual allows both. Now any example passes if `why` gives the row's causes for it, and `losing` may be lower only for an incident that began in the window's last 8 s.
 The part was not run again with that rule, and `late_spools`, which shares the comparison, was not run.
 

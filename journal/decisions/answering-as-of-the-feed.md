@@ -56,6 +56,7 @@ A home that lacked any state was first believed only for marks under 1.5 s old, 
 The first suspect was `IndexReads.MOST_BEHIND`, of 1 s. But `FedAnswersTest` costs the same with marks 1.8 s late, and the stacks showed that the inventory had no live word at all. That this rule was the reason is inferred: the nodes' lag was not recorded.
 
 The limit is now 2.8 s, just under where a device counts as lagging. A home gives way only after a second with over 64 streams to copy.
+In one run with that, C3300 and C3301, a question made 1.96 rounds with all well and 2.5 with a node dead, where it had made 10.4. The three were not run apart, and that run also lowered the questions' priority.
 
 ## Not built: the control plane by id
 

@@ -4,7 +4,8 @@
 
 At half of oncall.yaml's load the simulator took 7 to 8.6 cores and ended 10 to 96 s behind, where a run may be 3. So the main job could not hold, whatever the recorders did.
 The aim was the full load on time in 7 cores. **That is missed:** without recorders it was on time for the first 45 s, in 8 to 10 cores of a busy machine.
-Beside recorders at half load it takes 6 cores, where it took 8.6.
+Beside recorders at half load it takes 5.4 to 6 cores, where it took 8.6. It was still 3.5 and 4.0 s behind in two runs on an idle machine, and 45 to 58 s on slow ones,
+all before the last threads were added and the failed link was mended. The final code has not had such a run.
 
 Unless they say otherwise, the figures are single runs of `scripts/measure-simulator`, with the busy phase moved to second 2, on 8 or 16 cores of a 32-core EPYC virtual machine whose other cores were
 overloaded. One build's speed varied by 30% within half an hour. So only runs that were made side by side are compared, and a difference under 5% means nothing.
@@ -73,7 +74,10 @@ A tape is used only above a million packets a second, so no small scenario's tra
 
 ## Several hosts
 
-Six hosts had used four senders each, and so half their cores. They now use more. The busiest pair is sent by all of a share's threads, and its arrivals are taken by any once 32 bundles wait.
+**Four hosts of 8 cores offered the whole scenario at full load on time,** in one run of 0b5437b9 with five recorders on their own machines. They took 18 cores. Traffic was 1.8 s behind in the first five seconds, and never further; changes were 0.3 s behind at most.
+At 41cd15d6, with ZGC, six hosts had taken 30 cores and fallen 60 s behind.
+
+The busiest pair is sent by all of a share's threads, and its arrivals are taken by any once 32 bundles wait.
 
 A train meets the tables that it finds on arrival, but is counted for the second of its sending. In a run that was 60 s behind, ten right answers seem to have been graded wrong for that: the counts had drops before the deny.
 The longest crossing now counts as lag, and over 0.3 s the report says so.

@@ -7,8 +7,8 @@ The development machine's cores are shared, so it cannot run `scenarios/oncall.y
 1. On one idle machine of 32 cores, at half and full load: which threads take the cores in each phase, and why are the slowest 1% of questions and acknowledgements slow? One machine answers it.
 2. At full load that machine is saturated, which hides what recorders wait for. With five recorders of 8 cores on their own machines, and the simulator elsewhere: are they still busy, or do they wait, and for what?
 
-**Method.** `experiments/waits/` ([how](../../docs/development.md#where-a-live-runs-time-goes)), on fresh AMD EPYC virtual machines: one of 32 cores and 64 GiB, or eleven of 8 cores and 32 GiB.
-Each row is one run, with the flight recorder and async-profiler on, whose own cost was not measured. Machines of one size differ by a third or more. Between machines, traffic
+**Method.** `experiments/waits/` ([how](../../docs/development.md#where-a-live-runs-time-goes)), on fresh AMD EPYC virtual machines: one of 32 cores and 64 GiB, or nine to eleven of 8 cores and 32 GiB.
+Each row is one run, with the flight recorder and async-profiler on, which took at least 1% of the recorders' CPU. Machines of one size differ by a third or more. Between machines, traffic
 goes through tunnels that take about a core of each, with round trips of 3 ms.
 
 ## cc85c469: full size on one machine
@@ -51,7 +51,7 @@ Recorders allocated 6 GB a second and were stopped for 11% of the time. A reques
 | The slowest acknowledgements | A node stopped for a full collection while another was down | At half load, the young generation grew to 3.6 GB and its survivors did not fit: 5,886 MiB before a collection, 5,934 after, and 2,344 after the full one |
 | The returning node | It starts on one thread, and then loads its index while it answers | 6,118 devices "not loaded" at half load, and 5.6 rounds a question in place of 2 |
 
-One answer was graded wrong: `pinned` named the failed link alone, without the pinned route. The simulator's changes were up to 125 s behind. It is not known which side erred.
+One answer was graded wrong: `pinned` named the failed link alone, without the pinned route. The simulator's changes were up to 125 s behind. On a small fabric the same answer comes, rightly, when routing hears of the cut 9 s late, and the simulator's steps were up to 10 s behind. This run's records were not kept to prove it.
 
 ## Every run
 
@@ -61,7 +61,55 @@ One answer was graded wrong: `pinned` named the failed link alone, without the p
 | 41cd15d6 | Five and six | Full | 14,676; 2,729; 10 | Endless | 31,474 | 16% | 60 | 26.3 when steady |
 | cc85c469 | One machine | Half | 190; 328; 0 | 157; 7,836 | 3,066 | 95% | 16 | 18.6 |
 | cc85c469 | One machine | Full | 1,025; 596; 1 | 606; endless | 1,123 | 90% | 125 | 18.4 |
+| b4dac3b4, with trial JVM options | One machine | Half | 417; 0; 0 | 151; endless | 762 | 99% | 13 | 19.3 |
+| c7608420, with trial JVM options | One machine | Half | 3,449; 204; 0 | 561; endless | 2,902 | 91% | 15 | 22.2 |
+| 7bcfc6dc, with trial JVM options | One machine, slow | Half | 2,277; 0; 0 | 675; endless | 1,140 | 97% | 58 | 21.8 |
+| 0f76e6ac, with questions at nice 6 | One machine, slow | Half | 1,691; 85; 0 | 338; endless | 1,287 | 100% | 45 | 20.7 |
+| 0b5437b9 | Five and four | Full | 297; 139; 1 | 94; endless | 1,705 | 99% | 2 | 21.4 when steady |
 
 **On their own machines, at 41cd15d6, recorders waited.** With one dead, each of the others had 2.7 idle cores, and the p99 of acknowledgements grew by a second each second. Third replicas had been copying since
 60 s, so probably they were too far behind to give the second vote. A question made 12 checks with peers, each of over half a second. The ten wrong grades were of one pair, whose drops were counted in a second before its deny was recorded.
 By the code, a simulator that is behind does that: it takes a train from another host through the present tables. That was not reproduced.
+
+## What the runs between showed
+
+| Finding | How it was known | What came of it |
+|---|---|---|
+| The simulator's stalls were its heap growing | Its threads were in `fallocate` in just those seconds | With the heap touched first, and the nodes' young generation capped, 328 incomplete answers became none |
+| Full collections with half of the heap live | A young collection kept all 3.6 GB | Nodes keep a quarter of the heap in reserve |
+| Every node built the whole index by itself | 260 core-seconds in `takeBacklog`, until 130 s, whenever the first load was fast | Only a device's home does ([C3301](../bugs/C3301-every-node-built-the-whole-index.md)) |
+| Once the simulator kept up, half load collapsed for a minute after a storm | 95% of requests read aggs' and spines' tables from the store, at 85 to 114 ms in place of 34, on all nodes at once, though no device had fallen behind | [Homes keep their word for longer](../decisions/answering-as-of-the-feed.md). No later run collapsed so |
+| The compilers take 2 cores for minutes | 1,212 of a node's 1,558 long compilations were of distinct methods | Nothing: it is first compilation, five times over |
+
+**Wrong guesses.** The collapse was put down to `IndexReads.MOST_BEHIND`, by reading. A build with 2.5 s in place of 1 collapsed just the same, and that run was ended at 170 s.
+Question threads were run at a lower priority (nice 6), to keep marks fresh. The replication loops then took 3.1 cores where they had taken 2.2, and 1,691 questions were still refused. That was one run, on a slow machine, with no control.
+
+## 0b5437b9: full size on five recorders, with four simulator hosts
+
+The whole load was offered, at most 1.8 s late, and 99.3% was recorded. Cores are of one recorder's 8 that stayed up, and include its tunnel's.
+
+| Phase | Seconds | Questions: 50%, 90%, 99%, last | Not right | Acknowledgements in the median second: 50%, 90%, 99% | Cores computing, in the kernel, idle on disk, idle | Sent; written, MB/s | Disk busy |
+|---|--:|---|--:|---|---|---|--:|
+| Start and first load | 100 | | | | 2.4, 1.2, 0.1, 3.9 | 50; 62 | 11% |
+| Warm-up | 40 | 119, 339, 777, 1,328 | 0 | 52, 99, 158 | 3.1, 1.6, 0.1, 2.6 | 102; 99 | 28% |
+| Steady | 68 | 63, 175, 373, 960 | 0 | 127, 255, 375 | 3.8, 1.5, 0.1, 2.4 | 130; 134 | 25% |
+| Storms | 11 | 471, 2,485, 4,172, 5,020 | 0 | 301, 471, 623 | 4.8, 1.6, 0.1, 1.4 | 129; 149 | 23% |
+| One dead | 40 | 83, 1,469, 4,710, 5,438 | 4 | 414, 893, 1,099 | 4.4, 1.5, 0.1, 1.8 | 129; 139 | 22% |
+| Returning | 59 | 84, 364, 3,105, 8,097 | 32 | 334, 672, 906 | 4.2, 1.6, 0.1, 1.6 | 131; 146 | 27% |
+| One paused | 12 | 592, 3,878, 6,078, 6,471 | 265 | 631, 959, 1,615 | 5.2, 1.4, 0.1, 1.0 | 104; 108 | 21% |
+| Resumed | 10 | 318, 1,212, 2,159, 3,008 | 136 | 689, 1,263, 1,689 | 4.6, 1.7, 0.1, 1.3 | 129; 172 | 24% |
+
+| | Took | Limit, counted as above | Times the limit |
+|---|--:|--:|--:|
+| Recorders' cores, steady | 21.4 | 2.3 | 9 |
+| A steady question: typical; slowest 1% | 63 ms; 373 ms | 7 ms, with these round trips | 9; 53 |
+| A question's CPU, mean | 32 ms | 1.1 ms | 29 |
+| The storms at 80, 118 and 202 s: 50%, 90% and all answered | 2.4, 4.7, 5.9 s; 2.5, 6.1, 7.1 s; 3.9, 7.8 s, never | 1, 1.8, 2 s | 3 or more |
+| A steady acknowledgement: typical; slowest 1% | 127 ms; 375 ms | 12 ms, with these round trips | 11; 31 |
+| The killed node: answering; caught up | 7 s; 108 s | 5 s; 20 s | 1.4; 5 |
+
+**All of the slowest 1% were in the two storms that meet a fault, and had more work ahead of them.** In a storm, question threads took 7 to 9 cores and began 110 to 260 requests a second, while 350 came.
+The rest were refused and asked again, which was 3.9 s of their 4.9. A storm's question costs 40 ms, though 500 are about one outage: the search for causes is a third of that, and is made again for each pair.
+The recorders' other cores went to the replication loops (3.3, the busiest at 74% of its thread), sealing (2.0), the feed (2.0), the compilers (1.8) and checking packets (1.4).
+
+One answer was graded wrong. It was true of its window and named three lagging spines, but that window ended 3.002 s before the question, and the judge allows 3. A node may pull an end back by the same 3 s, on its own clock.

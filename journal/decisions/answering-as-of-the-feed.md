@@ -42,7 +42,7 @@ Other callers are answered from the replicas. A new home now takes over within 5
 Another node may have answered for the whole window from a frame that this one has yet to take. Awaiting each home's *next* frame would cost 25 ms on average. But a home's frames are at least a tick apart, so a node whose last frame is less than a tick older than the
 question lacks none. It waits only while a frame is on its way, and gives a silent home up after 150 ms. Counts that are short of the end are compared across replicas. `InventoryChecks` is gone.
 
-This is weaker than a check: a node whose feed is over 150 ms behind another's can shorten a window that the other gave whole. The shorter answer is true of its own window.
+I first did so for any end of the last 3 s, which broke `deterministic` ([C3302](../bugs/C3302-repeat-was-shortened-to-the-feed.md)). It now applies only to an end that was "now" when the question was asked. A shortened older one is checked, as before.
 
 ## Slices after a sweep
 
@@ -56,6 +56,7 @@ A home that lacked any state was first believed only for marks under 1.5 s old, 
 The first suspect was `IndexReads.MOST_BEHIND`, of 1 s. But `FedAnswersTest` costs the same with marks 1.8 s late, and the stacks showed that the inventory had no live word at all. That this rule was the reason is inferred: the nodes' lag was not recorded.
 
 The limit is now 2.8 s, just under where a device counts as lagging. A home gives way only after a second with over 64 streams to copy.
+In one run with that, C3300 and C3301, a question made 1.96 rounds with all well and 2.5 with a node dead, where it had made 10.4. The three were not run apart, and that run also lowered the questions' priority.
 
 ## Not built: the control plane by id
 

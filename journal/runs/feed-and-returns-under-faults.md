@@ -16,6 +16,18 @@ It read the changes since 075b8ad1, and ran clusters of three or four real proce
 
 [Two answers that were graded wrong](two-wrong-grades-at-full-load.md) were right.
 
+## Do the recorders get the same load?
+
+Yes, as far as this size shows. `scripts/measure-simulator` took a census of 752 switches at 1.5 million packets and 8,000 changes a second, which is enough to replay trains. One run of each version kept up, and one stalled for over a second.
+
+| In the runs that kept up | After, against 075b8ad1 |
+|---|--:|
+| Changes and their bytes, counted packets, rows of counts, the skew of pairs and devices | Within 2% |
+| Packets and their bytes, lengths, gaps and IP ids | Within 2% |
+| Batches of changes | -6.5%, probably by the agent's [beat](../decisions/one-beat.md) |
+| Distinct paths in a block | -7%, and +4% in the other run: one block in 32 is sampled |
+| Packets that are dropped | -3 to -7%, of under 1% of all. Not explained; the old version's two runs differ by 5% |
+
 ## Were any judges or tests made easier?
 
 | Change | Verdict |

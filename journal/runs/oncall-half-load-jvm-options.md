@@ -47,3 +47,22 @@ Four of the five nodes had trial options on top.
 | Cores: recorders, simulator | 17.0, 5.4 | 17.3, 5.8 |
 
 The longest waits were in the storms at 118 and 202 s, each of which meets a node's fault.
+
+## 226eb3ec, as it ships
+
+Three runs in a row, with no trial options. **Only the wait keeps half the load from holding:** its p99 with one node down must be under a second.
+
+| | First run | Second run | Third run |
+|---|--:|--:|--:|
+| Refused, incomplete or wrong | 0 | 0 | 0 |
+| Wait, ms: p50, p99, p99 with one down | 34, 1,578, 2,812 | 30, 906, 1,103 | 31, 1,547, 1,998 |
+| The worst p99 of 5 s, around the kill and around the pause, s | 3.1, 1.8 | 1.3, 2.1 | 2.2, 2.8 |
+| Acknowledgement, p99, ms | 469 | 713 | 250 |
+| Share recorded | 1 | 1 | 1 |
+| Behind by, s | 1.4 | 0.9 | 1.3 |
+| Restart and catching up, s | 3.2, 28 | 7.3, 25 | 7.4, 22 |
+| Cores: recorders, simulator | 14.8, 5.7 | 13.6, 5.2 | 14.0, 5.4 |
+| The largest node's memory, GB | 8.2 | 8.1 | 8.0 |
+
+No node had a full collection. In the later half, questions took 2.5 of the recorders' cores, replication 2.0, the compilers 1.2, the feed 1.0, sealing 1.0 and the collectors 0.9.
+A node paused for 42 to 53 ms at the median, and 302 at most. The simulator paused once for 834 ms.

@@ -46,7 +46,7 @@ Old and new code also gave the same 1,953 answers about 142 fresh generated inci
 | Share the replay, keyed by the versions that it read | At most a quarter of a storm's question, and 6.5% of the others | A withdrawal's replay reads all 22 tag lines, and one changes every 3 s. What was halfway applied depends on the asker's moment |
 | Share the spines' timeline too | With the above, at best 15 of 37 ms | Each source has its own switches, counts, proof and citations |
 
-These are estimates from profiles. **Neither was built, and the targets are missed.** In a live storm the search is 40% of a question and finding the loss 24%, and no method is over 1%.
+These are estimates from profiles; [storms.md](storms.md) has measurements and a design. **Neither was built, and the targets are missed.** In a live storm the search is 40% of a question and finding the loss 24%, and no method is over 1%.
 
 ## What failed, and wrong guesses
 

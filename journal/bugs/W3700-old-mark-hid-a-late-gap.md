@@ -14,7 +14,7 @@ One that is catching up comes last, but a hedged read reaches it, and it answers
 | Compare every mark that is over 3 s old with a second replica | It would also cover a node that does not know that it is behind. It doubles the reads of loaded history, and was not measured |
 | **Chosen:** such a mark is in doubt if only replicas that are catching up gave it, while one that has caught up is up | It is then compared or checked. If that fails, the device is `unreachable` |
 
-**After it,** one run had no such answer from a node that heard its cluster. `LateGapTest` holds the rule.
+**After it,** two runs had no such answer from a node that heard its cluster. `LateGapTest` holds the rule.
 
-**Still open, as W3701.** A node that hears none of a device's other replicas answers from its own copy: 22 of 72 answers with the header `fabricwise-cut-off` were complete.
+**Still open, as W3701.** A node that hears none of a device's other replicas answers from its own copy: 42 of 150 answers with the header `fabricwise-cut-off` were complete.
 Calling the device `unreachable` would end that, and also every answer about the past from the last node that is up. A node that has yet to notice that it is behind is believed too.

@@ -11,8 +11,10 @@ It read the changes since 075b8ad1, and ran clusters of three or four real proce
 | `late_gaps`, new | Eleven kinds, each with a return over a thin cable | Two breaks, below |
 
 - **[W3700](../bugs/W3700-old-mark-hid-a-late-gap.md):** a replica that was behind hid a gap. It is older than these changes. What remains of it is W3701.
+  Two runs after its fix had no such answer among 25,164 from nodes that heard their cluster.
 - **A stated window came back shorter on another node,** by up to 2.5 s, beside a broken link: 13 of 1,766 repeats, 18 of 1,774 and 9 of 2,227. 075b8ad1 had none in 2,066.
   It came with [answering as of the feed](../decisions/answering-as-of-the-feed.md). The simulator's `deterministic` check cannot see it, since it does not compare windows.
+  After [C3302](../bugs/C3302-repeat-was-shortened-to-the-feed.md)'s fix none of 2,338 did. What remains of it is W3702.
 
 [Two answers that were graded wrong](two-wrong-grades-at-full-load.md) were right.
 
@@ -37,6 +39,9 @@ Yes, as far as this size shows. `scripts/measure-simulator` took a census of 752
 | `LongerWayTest` now demands that slow rounds shed nothing | A reversed rule, with [its reasons](../decisions/queues-not-delay.md). It also bounds memory |
 | `FeedTest` waits 2 s for a silent home, not 1 | Follows the longer trust. `late_gaps` holds that to the promise |
 | `StatedEndTest` lost two assertions | They counted diagnoses and checks of a class that is gone |
+| `SplitTest.noRestartEndsIt` keeps the confirmation through each kill | Right for a story about restarts: a node that loses it has no split left. A split that ends so is no longer met there |
+| `FedAnswersTest` leaves recent stated ends out of the late node's counts | Stricter on their answers, and weaker on their cost, which no test now bounds |
+| One K36 case lost `@ExpectedToFail` | Stricter. It passes by 60 ms, so a change of timing may fail it |
 | Scenarios and the pinned answers | No scenario changed, and none of 458 digests |
 
 ## Not tried

@@ -1,5 +1,8 @@
 # Where the main job's time goes
 
+`scenarios/oncall.yaml` did not hold in any run here. The machines are busy computing; their disks were at most 70% busy. The slowest 1% of questions are those of the storms that meet a fault.
+The newest tables are [five recorders at 0b5437b9](#0b5437b9-full-size-on-five-recorders-with-four-simulator-hosts) and [one machine at bd8620bc](#bd8620bc-full-size-on-one-machine). No run failed a check of `durable`, `closed`, `fresh`, `no_silent_loss` or `deterministic`.
+
 ## The questions, written before the runs
 
 The development machine's cores are shared, so it cannot run `scenarios/oncall.yaml` at its size.
@@ -66,6 +69,7 @@ One answer was graded wrong: `pinned` named the failed link alone, without the p
 | 7bcfc6dc, with trial JVM options | One machine, slow | Half | 2,277; 0; 0 | 675; endless | 1,140 | 97% | 58 | 21.8 |
 | 0f76e6ac, with questions at nice 6 | One machine, slow | Half | 1,691; 85; 0 | 338; endless | 1,287 | 100% | 45 | 20.7 |
 | 0b5437b9 | Five and four | Full | 297; 139; 1 | 94; endless | 1,705 | 99% | 2 | 21.4 when steady |
+| bd8620bc | One machine | Full | 16,716; 833; 1 | Endless | 55,345 | 30% | 44 | 19.5 |
 
 **On their own machines, at 41cd15d6, recorders waited.** With one dead, each of the others had 2.7 idle cores, and the p99 of acknowledgements grew by a second each second. Third replicas had been copying since
 60 s, so probably they were too far behind to give the second vote. A question made 12 checks with peers, each of over half a second. The ten wrong grades were of one pair, whose drops were counted in a second before its deny was recorded.
@@ -78,7 +82,7 @@ By the code, a simulator that is behind does that: it takes a train from another
 | The simulator's stalls were its heap growing | Its threads were in `fallocate` in just those seconds | With the heap touched first, and the nodes' young generation capped, 328 incomplete answers became none |
 | Full collections with half of the heap live | A young collection kept all 3.6 GB | Nodes keep a quarter of the heap in reserve |
 | Every node built the whole index by itself | 260 core-seconds in `takeBacklog`, until 130 s, whenever the first load was fast | Only a device's home does ([C3301](../bugs/C3301-every-node-built-the-whole-index.md)) |
-| Once the simulator kept up, half load collapsed for a minute after a storm | 95% of requests read aggs' and spines' tables from the store, at 85 to 114 ms in place of 34, on all nodes at once, though no device had fallen behind | [Homes keep their word for longer](../decisions/answering-as-of-the-feed.md). No later run collapsed so |
+| Once the simulator kept up, half load collapsed for a minute after a storm | 95% of requests read aggs' and spines' tables from the store, at 85 to 114 ms in place of 34, on all nodes at once, though no device had fallen behind | [Homes keep their word for longer](../decisions/answering-as-of-the-feed.md). The one later run at half load did not collapse so |
 | The compilers take 2 cores for minutes | 1,212 of a node's 1,558 long compilations were of distinct methods | Nothing: it is first compilation, five times over |
 
 **Wrong guesses.** The collapse was put down to `IndexReads.MOST_BEHIND`, by reading. A build with 2.5 s in place of 1 collapsed just the same, and that run was ended at 170 s.
@@ -113,3 +117,31 @@ The rest were refused and asked again, which was 3.9 s of their 4.9. A storm's q
 The recorders' other cores went to the replication loops (3.3, the busiest at 74% of its thread), sealing (2.0), the feed (2.0), the compilers (1.8) and checking packets (1.4).
 
 One answer was graded wrong. It was true of its window and named three lagging spines, but that window ended 3.002 s before the question, and the judge allows 3. A node may pull an end back by the same 3 s, on its own clock.
+
+## bd8620bc: full size on one machine
+
+The simulator now offers 388,000 changes a second, where at cc85c469 it offered 177,000. **The machine collapsed from 58 s and never recovered.**
+
+| Phase | Seconds | Questions: 50%, 90%, 99%, last | Not right | Acknowledgements in the median second: 50%, 90%, 99% | Cores computing, in the kernel, idle on disk, idle | Sent; written, MB/s | Disk busy |
+|---|--:|---|--:|---|---|---|--:|
+| Start and first load | 74 | | | | 18.2, 4.7, 0.6, 8.4 | 391; 378 | 41% |
+| Warm-up | 40 | 274, 737, 1,314, 1,498 | 0 | 50, 106, 143 | 22.5, 3.4, 0.7, 5.3 | 465; 453 | 64% |
+| Steady | 68 | 1,165, 5,592, 13,359, 58,636 | 4,432 | 1,336, 2,673, 3,475 | 28.7, 1.9, 0.1, 1.1 | 418; 322 | 42% |
+| Storms | 11 | 1,833, 3,381, 5,969, 7,362 | 1,275 | 963, 1,844, 2,689 | 29.5, 2.0, 0.1, 1.1 | 417; 343 | 45% |
+| One dead | 40 | Only 24 were right | 4,313 | 11,936, 31,605, 34,374 | 28.8, 2.0, 0.1, 1.1 | 351; 358 | 42% |
+| Returning | 59 | Only 31 | 5,005 | 9,249, 25,444, 49,578 | 28.3, 2.2, 0.2, 1.1 | 362; 379 | 57% |
+| One paused | 12 | Only 1 | 1,504 | 5,738, 18,891, 70,320 | 28.3, 1.9, 0.1, 1.2 | 358; 284 | 50% |
+| Resumed | 10 | Only 5 | 1,021 | 9,118, 24,265, 81,330 | 29.1, 2.0, 0.3, 1.1 | 384; 379 | 64% |
+
+Recording alone fits: at 25 to 30 s, before the first question, it took 16 cores and the simulator 11, with a p99 of 338 ms for acknowledgements. Questions want 5 more while their code is cold.
+Then acknowledgements pass 2 s, marks grow too old for the index, and a question costs 112 ms and 13 rounds in place of 32 and 2.5. Recorders were stopped for 18% of the time.
+The last questions were last because they waited for others: with a node dead, half of their waiting was for a turn at `WorkingMemory`, and half for peers. The 64 GiB were enough, with 6 free at least.
+
+One answer was graded wrong: `discard` named the right line, but three of its four aggs. The simulator wrote that line 3.8 s late, so its rollout had probably not ended. The records were not kept to prove it.
+
+## What stands in the way
+
+1. **A question's CPU**, 29 times its limit. Storms need it halved at least: five recorders answer 200 a second, and 350 come.
+2. **Overload still feeds itself.** Past 3 s of delay a question costs three times as much, and is still let in. With a node dead too, acknowledgements take tens of seconds.
+3. **Recording's CPU**, with the feed and the collector: about 16 cores, where 2.2 is the limit. Recorders allocate 5 to 7 GB a second.
+4. **The simulator's 11 cores**, on one machine.

@@ -8,6 +8,8 @@ It read the changes since 075b8ad1, and ran clusters of three or four real proce
 |---|---|---|
 | `late_spools` | Pause, kill, cut, empty and old disks, with 92 late spools | Held. 1,424 complete answers were as on a fresh node |
 | `agents_in_faults` | Real agents among faults | Held, and so did the simulator's promises |
+| `twin_sweeps` | Pause, kill, cut, empty and old disks among sweeps | Held. 635 complete answers were as on a fault-free node |
+| `split_drained` | A split whose odd node was drained | Held |
 | `late_gaps`, new | Eleven kinds, each with a return over a thin cable | Two breaks, below |
 
 - **[W3700](../bugs/W3700-old-mark-hid-a-late-gap.md):** a replica that was behind hid a gap. It is older than these changes. What remains of it is W3701.

@@ -70,6 +70,7 @@ One answer was graded wrong: `pinned` named the failed link alone, without the p
 | 0f76e6ac, with questions at nice 6 | One machine, slow | Half | 1,691; 85; 0 | 338; endless | 1,287 | 100% | 45 | 20.7 |
 | 0b5437b9 | Five and four | Full | 297; 139; 1 | 94; endless | 1,705 | 99% | 2 | 21.4 when steady |
 | bd8620bc | One machine | Full | 16,716; 833; 1 | Endless | 55,345 | 30% | 44 | 19.5 |
+| 0b809f1b | One machine, 3 to 5 cores stolen | Half | 9,268; 323; 0 | 3,513; endless | 37,519 | 64% | 57 | 19.8 |
 
 **On their own machines, at 41cd15d6, recorders waited.** With one dead, each of the others had 2.7 idle cores, and the p99 of acknowledgements grew by a second each second. Third replicas had been copying since
 60 s, so probably they were too far behind to give the second vote. A question made 12 checks with peers, each of over half a second. The ten wrong grades were of one pair, whose drops were counted in a second before its deny was recorded.
@@ -82,7 +83,7 @@ By the code, a simulator that is behind does that: it takes a train from another
 | The simulator's stalls were its heap growing | Its threads were in `fallocate` in just those seconds | With the heap touched first, and the nodes' young generation capped, 328 incomplete answers became none |
 | Full collections with half of the heap live | A young collection kept all 3.6 GB | Nodes keep a quarter of the heap in reserve |
 | Every node built the whole index by itself | 260 core-seconds in `takeBacklog`, until 130 s, whenever the first load was fast | Only a device's home does ([C3301](../bugs/C3301-every-node-built-the-whole-index.md)) |
-| Once the simulator kept up, half load collapsed for a minute after a storm | 95% of requests read aggs' and spines' tables from the store, at 85 to 114 ms in place of 34, on all nodes at once, though no device had fallen behind | [Homes keep their word for longer](../decisions/answering-as-of-the-feed.md). The one later run at half load did not collapse so |
+| Once the simulator kept up, half load collapsed for a minute after a storm | 95% of requests read aggs' and spines' tables from the store, at 85 to 114 ms in place of 34, on all nodes at once, though no device had fallen behind | [Homes keep their word for longer](../decisions/answering-as-of-the-feed.md). Half load has since collapsed only on a machine with cores stolen, once marks were over 3 s old |
 | The compilers take 2 cores for minutes | 1,212 of a node's 1,558 long compilations were of distinct methods | Nothing: it is first compilation, five times over |
 
 **Wrong guesses.** The collapse was put down to `IndexReads.MOST_BEHIND`, by reading. A build with 2.5 s in place of 1 collapsed just the same, and that run was ended at 170 s.
@@ -138,6 +139,24 @@ Then acknowledgements pass 2 s, marks grow too old for the index, and a question
 The last questions were last because they waited for others: with a node dead, half of their waiting was for a turn at `WorkingMemory`, and half for peers. The 64 GiB were enough, with 6 free at least.
 
 One answer was graded wrong: `discard` named the right line, but three of its four aggs. The simulator wrote that line 3.8 s late, so its rollout had probably not ended. The records were not kept to prove it.
+
+## What a storm's questions wait for
+
+Means for each request in a storm's seconds, in ms. Collector pauses fall within the other columns. The last column is what remains of a request's time on its thread.
+
+| Run | Storm | Queued | CPU | Rounds to peers | Checks | For a core or a lock |
+|---|---|--:|--:|--:|--:|--:|
+| 0b5437b9, five recorders, full load | All well | 197 | 39 | 114, in 5.9 | 0 | 54 |
+| | At the kill | 329 | 48 | 97, in 6.1 | 51 | 63 |
+| | At the pause | 441 | 62 | 172, in 6.2 | 64 | 82 |
+| 0b809f1b, one machine, half load | All well | 388 | 75 | 350, in 9.0 | 1 | 249 |
+| | At the kill | 552 | 80 | 246, in 5.7 | 56 | 321 |
+
+**They wait for the questions ahead of them, more than for the fault.** The storm with all well is nearly as slow. Most of a slow question's wait is not in this table: it is refused and asks again. A fault takes away a node's share of the
+cores, and adds a check in one request of seven. Requests are uneven too: at the pause, the four nodes began 70 to 427 each, and the one that had just returned spent 216 ms of CPU on each, against 33 to 81.
+
+**Half load has no slack on a slow machine.** The host of the run at 0b809f1b took 3 to 5 of its cores, and a steady question cost 50 ms of CPU in place of 32. The storm at the kill tipped it into the collapse of full load, and it stayed there.
+One profiled run cannot tell a slow host from a slower commit. It does not show what the slowest 1% wait for on a machine that nearly holds.
 
 ## What stands in the way
 

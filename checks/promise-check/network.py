@@ -21,7 +21,7 @@ class Network:
         self.holders = {}
         run("ip", "link", "set", "lo", "up")
         run("ip", "link", "add", "name", "hub", "type", "bridge")
-        run("ip", "address", "add", "10.77.0.1/24", "dev", "hub")
+        run("ip", "address", "add", "10.78.0.1/24", "dev", "hub")
         run("ip", "link", "set", "dev", "hub", "up")
 
     def add(self, name):
@@ -29,7 +29,7 @@ class Network:
         if name in self.hosts:
             return f"{self.hosts[name]}:{PORT}"
         number = 11 + len(self.hosts)
-        self.hosts[name] = f"10.77.0.{number}"
+        self.hosts[name] = f"10.78.0.{number}"
         holder = self.holders[name] = subprocess.Popen(["unshare", "--net", "sleep", "3600"])
         ours = os.readlink("/proc/self/ns/net")
         if not wait_for(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != ours, 10):
@@ -53,7 +53,7 @@ class Network:
             "in": (f"ip saddr {peers} tcp dport {PORT} drop", ""),
             "out": ("", f"ip daddr {peers} tcp dport {PORT} drop"),
             "lossy": ("numgen random mod 100 < 15 drop", "numgen random mod 100 < 15 drop"),
-            "clients": ("ip saddr 10.77.0.1 drop", ""),
+            "clients": ("ip saddr 10.78.0.1 drop", ""),
         }[how]
         rules = f"""table ip cut {{
             chain arriving {{ type filter hook input priority 0; {arriving}

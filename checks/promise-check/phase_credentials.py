@@ -62,7 +62,7 @@ def credentials(run):
             "--cluster",
             cluster.admin,
         )
-    must("init", "--cluster", run.folder / "foreign", "z=10.77.0.99:7170")
+    must("init", "--cluster", run.folder / "foreign", "z=10.78.0.99:7170")
     holders = {role: client(run.folder / role) for role in ("device", "reader", "monitor")}
     holders["node"] = client(cluster.host("a"), "a/credential.pem")
     holders["none"] = client(cluster.admin, None)

@@ -238,7 +238,7 @@ def name_used_again(part):
 
 def mistyped_address(part):
     cluster, book = with_records(part, "abc")
-    code = cluster.run("node", "add", "d=10.77.0.256:7170", timeout=30)[0]
+    code = cluster.run("node", "add", "d=10.78.0.256:7170", timeout=30)[0]
     wait_for(cluster.ended, 10)
     part.fact(
         ["P37", "P48"],

@@ -1,7 +1,7 @@
 # The second work after ca6e27d: half the load is recorded and answered
 
-**No step towards the main job holds yet.** At half the on-call load nothing is refused, incomplete, wrong or shed any more, but the p99 of the wait must also be under a second, and with a node down it is 1.1 to 2.8 s.
-The [three runs](oncall-half-load-jvm-options.md) and [where the time goes](where-the-time-goes.md) have the figures.
+**No step towards the main job holds yet.** At half the on-call load nothing is refused, incomplete, wrong or shed any more, but the p99 of the wait must also be under a second, and with a node down it is 1.2 to 2.2 s.
+The [three runs](oncall-26dc999.md) and [where the time goes](where-the-time-goes.md) have the figures.
 
 ## What was done
 
@@ -40,5 +40,7 @@ The [three runs](oncall-half-load-jvm-options.md) and [where the time goes](wher
 | 075b8ad | Nothing | [C3000](../bugs/C3000-trial-copies-lack-headers.md) had ended the one failure before it |
 | cc0b0ce | The strict compile; one browser test | An unused variable; the new test ran after the one that kills two nodes |
 | 27daeb7 | The install check | [C3001](../bugs/C3001-demo-nodes-pause.md) |
+| eb70f30 | Nothing | |
+| 3704e3c | `RealFrrTest`, with two links cut | [T3002](../bugs/T3002-two-cuts-are-not-one-moment.md) |
 
 The strict compile of all modules takes under 4 minutes on 14 cores, and would have saved a run.

@@ -13,7 +13,7 @@ The [three runs](oncall-26dc999.md) and [where the time goes](where-the-time-goe
 | Fewer replays | [Replays beside rerouting](../decisions/replays-beside-rerouting.md) |
 | The simulator is on time | [An on-time simulator](../decisions/an-on-time-simulator.md) |
 | No full collections | [JVM options](../decisions/jvm-options.md) |
-| Losses and wrong answers | L3100, W3700, and the remainders of L9024 and W9002. W3701 and W3702 are new, and open |
+| Losses and wrong answers | L3100, W3002, W3700, and the remainders of L9024 and W9002. W3701 and W3702 are new, and open |
 | For on-call | `why --html`, `ADDRESS:PORT`, a guide whose commands CI runs, concepts with a glossary, and a short README |
 
 ## What is in the way, in order
@@ -41,6 +41,6 @@ The [three runs](oncall-26dc999.md) and [where the time goes](where-the-time-goe
 | cc0b0ce | The strict compile; one browser test | An unused variable; the new test ran after the one that kills two nodes |
 | 27daeb7 | The install check | [C3001](../bugs/C3001-demo-nodes-pause.md) |
 | eb70f30 | Nothing | |
-| 3704e3c | `RealFrrTest`, with two links cut | [T3002](../bugs/T3002-two-cuts-are-not-one-moment.md) |
+| 3704e3c | `RealFrrTest`, with two links cut | [W3002](../bugs/W3002-window-ends-between-two-cuts.md), a wrong answer |
 
 The strict compile of all modules takes under 4 minutes on 14 cores, and would have saved a run.

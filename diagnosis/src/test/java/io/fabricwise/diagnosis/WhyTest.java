@@ -443,6 +443,16 @@ class WhyTest {
         .containsExactly(new Missing("spine-1-1", Reason.LAGGING));
   }
 
+  /** W4700. By the asker's clock, which may be a little ahead, that end is over 3 s back. */
+  @Test
+  void anEndIsNotPulledBackByAllThatIsPromised() {
+    fabric.at(8).silence("spine-1-1");
+
+    assertThat(ask(20, WHY.askedAt(instant(10.85))).window().until()).isEqualTo(instant(8));
+    assertThat(ask(20, WHY.askedAt(instant(10.998))).missing())
+        .containsExactly(new Missing("spine-1-1", Reason.LAGGING));
+  }
+
   @Test
   void aHealthyAnswerNeedsNoAppAndNoSwitchOffTheBranches() {
     fabric.at(1).silence("tor-3");

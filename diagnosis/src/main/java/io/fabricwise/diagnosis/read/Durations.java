@@ -17,6 +17,12 @@ public final class Durations {
    */
   public static final long PULL_BACK = Lagging.AFTER_MICROS;
 
+  /**
+   * How far a question's end goes back. Its asker is promised {@link #PULL_BACK}, and counts that
+   * on another clock.
+   */
+  public static final long END_PULLED_BACK = PULL_BACK - 100 * Times.MILLISECOND;
+
   /** The most that two devices' clocks are taken to differ by, where no record shows more. */
   public static final long CLOCK_SKEW = PULL_BACK;
 

@@ -1,0 +1,15 @@
+# W4700: a window's end was pulled back further than its asker is promised
+
+**Found by** the scoring of an on-call run. One answer ended 3.002 s before its question, which fails the run.
+
+**Cause.** The node went back by up to 3 s from when it took the question to have been asked. The promise is 3 s too, and the asker counts it on another clock.
+
+| Option | Verdict |
+|---|---|
+| Allow for clocks in the judge | No. The promise is the user's, and so is the clock |
+| Leave 400 ms, by which a node's time may be behind before it is stepped | A node is that far behind only just after a freeze. Every device with a mark 2.6 to 3 s old would make answers incomplete, just when the cluster is busiest |
+| **Chosen:** leave 100 ms | Fifty times the miss. The feed and the counts already give up on a mark at 2.8 s |
+
+A needed device whose mark is 2.9 to 3 s old is now named as missing. `Durations.PULL_BACK` keeps its other meanings, which are about records and not about the asker.
+
+**Test.** `WhyTest.anEndIsNotPulledBackByAllThatIsPromised`.

@@ -9,6 +9,6 @@ The checked path also took a live device's tables from memory, though they were 
 
 **Cost.** With a feed 1.8 s behind the store, such ends took the 218 questions of `FedAnswersTest` from 3.7 rounds to 4.6, and added 20 checks. That test had accepted their shortened windows. It now demands the raw records' answer for them, and leaves them out of the late node's counts.
 
-**What remains.** A repeat that is asked within 100 ms of its window's end counts as "now", or within 400 ms if the caller's clock is slow. With a broken link, that can still be shortened. This is the known issue W3702.
+**What remains.** A repeat that is asked within 100 ms of its window's end counts as "now", or within 400 ms if the caller's clock is slow. With a broken link, that can still be shortened. That was [W3702](W3702-repeat-was-taken-for-now.md).
 
 **Test.** `FollowedHistoryTest.anEndThatAnotherNodeMayHaveGivenIsNotShortenedToTheFeedsMarks`.

@@ -44,6 +44,8 @@ question lacks none. It waits only while a frame is on its way, and gives a sile
 
 I first did so for any end of the last 3 s, which broke `deterministic` ([C3302](../bugs/C3302-repeat-was-shortened-to-the-feed.md)). It now applies only to an end that was "now" when the question was asked. A shortened older one is checked, as before.
 
+The wait for frames could not cover a broken link, and has since [given way](../bugs/W3702-repeat-was-taken-for-now.md) to a least age for every end.
+
 ## Slices after a sweep
 
 The prototype's slices stood aside for any device with a restart, gap or sweep, so for good after the first sweep. A slice now keeps the coverage that it was read with, and is read again once the device has another past, as the feed's tables are.

@@ -448,7 +448,7 @@ class WhyTest {
   void anEndIsNotPulledBackByAllThatIsPromised() {
     fabric.at(8).silence("spine-1-1");
 
-    assertThat(ask(20, WHY.askedAt(instant(10.85))).window().until()).isEqualTo(instant(8));
+    assertThat(ask(20, WHY.askedAt(instant(10.9))).window().until()).isEqualTo(instant(8));
     assertThat(ask(20, WHY.askedAt(instant(10.998))).missing())
         .containsExactly(new Missing("spine-1-1", Reason.LAGGING));
   }

@@ -21,7 +21,7 @@ public final class Durations {
    * How far a question's end goes back. Its asker is promised {@link #PULL_BACK}, and counts that
    * on another clock.
    */
-  public static final long END_PULLED_BACK = PULL_BACK - 100 * Times.MILLISECOND;
+  public static final long END_PULLED_BACK = PULL_BACK - 50 * Times.MILLISECOND;
 
   /** The most that two devices' clocks are taken to differ by, where no record shows more. */
   public static final long CLOCK_SKEW = PULL_BACK;

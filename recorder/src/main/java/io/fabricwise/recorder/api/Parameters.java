@@ -3,7 +3,6 @@ package io.fabricwise.recorder.api;
 import static io.fabricwise.model.Checks.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.primitives.Longs;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.QueryParams;
 import io.fabricwise.client.ClusterApi;
@@ -30,14 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class Parameters {
   private static final int MAX_LISTED = 100_000;
 
-  /** A pause of this node's collector, at worst. Any more is taken for the caller's slow clock. */
-  private static final long MOST_ON_THE_WAY = 300 * Times.MILLISECOND;
-
   private final Map<String, String> given = new TreeMap<>();
   private final long asked;
 
   private final long arrived;
-  private final long sent;
 
   Parameters(AggregatedHttpRequest request, Set<String> known, long arrived) {
     this(request, known, arrived, 0);
@@ -52,10 +47,6 @@ public final class Parameters {
         ClusterApi.HELD_HEADER);
     this.arrived = arrived;
     asked = Math.max(notBefore, arrived - TimeUnit.MILLISECONDS.toMicros(Long.parseLong(held)));
-    Long clock = Longs.tryParse(request.headers().get(ClusterApi.CLOCK_HEADER, ""));
-    long onTheWay =
-        clock == null || clock < 0 ? 0 : arrived - TimeUnit.MILLISECONDS.toMicros(clock);
-    sent = asked - Math.clamp(onTheWay, 0, MOST_ON_THE_WAY);
     for (Map.Entry<String, String> parameter :
         QueryParams.fromQueryString(request.uri().getRawQuery())) {
       String name = parameter.getKey();
@@ -129,9 +120,9 @@ public final class Parameters {
     return limit;
   }
 
-  /** About when the caller asked, allowing also for the way here. */
-  long sent() {
-    return sent;
+  /** The cluster time at which the caller asked. */
+  long asked() {
+    return asked;
   }
 
   /** The cluster time at which the request arrived. */

@@ -10,7 +10,12 @@ import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Lagging;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.history.ForwardingHistory;
+import io.fabricwise.model.history.History;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.query.CountedNode;
+import io.fabricwise.recorder.query.PresentEnd;
 import io.fabricwise.recorder.store.LocalHistory;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.Store;
@@ -69,7 +74,7 @@ class FedAnswersTest {
           run.play(
               (_, question) -> {
                 level.followTheFeed();
-                String expected = Json.write(new Diagnoser().why(raw, question));
+                String expected = Json.write(new Diagnoser().why(asGiven(raw, question), question));
                 assertThat(Json.write(level.why(question, true))).isEqualTo(expected);
                 // The level node may have given that window, so the late one must check (C3302).
                 boolean mayBeARepeat = endsShortlyBefore(question, raw.now());
@@ -96,8 +101,36 @@ class FedAnswersTest {
   }
 
   private static boolean endsShortlyBefore(Question question, long now) {
-    long age = question.until() == null ? 0 : now - Times.of(question.until());
-    return age > 100 * Times.MILLISECOND && age <= Lagging.AFTER_MICROS;
+    long age = age(question, now);
+    return age > PresentEnd.JUST_NOW && age <= Lagging.AFTER_MICROS;
+  }
+
+  private static long age(Question question, long now) {
+    return question.until() == null ? 0 : now - Times.of(question.until());
+  }
+
+  /** The raw records, for a window that ends where a node's would (W3702). */
+  private static History asGiven(History raw, Question question) {
+    long age = age(question, raw.now());
+    if (age > PresentEnd.JUST_NOW) {
+      return raw;
+    }
+    return new ForwardingHistory<>(raw) {
+      @Override
+      public long now() {
+        return raw.now() - Math.max(0, age);
+      }
+
+      @Override
+      public long latestEnd() {
+        return raw.now() - PresentEnd.LEAST_AGE;
+      }
+
+      @Override
+      public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
+        return raw.read(reads);
+      }
+    };
   }
 
   private void stepUntil(double seconds) {

@@ -103,6 +103,16 @@ class AnswerWordsTest {
         .doesNotContain("never held");
   }
 
+  @Test
+  void anAddressLeadsToItsRoute() throws Exception {
+    assertThat(shell.run("explain", "tor-0", "10.0.7.9", "--at", at(900)).exits(0).out())
+        .contains("route(dst=10.0.7.0/24");
+    assertThat(shell.run("explain", "tor-0", "2001:db8::1", "--at", at(900)).exits(0).out())
+        .contains("no route for that address");
+    shell.run("explain", "tor-0", "10.0.7").exits(2);
+    shell.run("explain", "tor-0", "10.0.7.0/24").exits(2);
+  }
+
   private static String why(String dst) throws Exception {
     return shell.run("why", "0", dst, "--since", at(60), "--until", at(900)).exits(0).out();
   }

@@ -31,10 +31,11 @@ import picocli.CommandLine.Parameters;
     description = "Prints a record or a packet with all its ancestors.",
     customSynopsis = {
       "fabricwise explain [OPTIONS] ID",
+      "       fabricwise explain [OPTIONS] DEVICE ADDRESS",
       "       fabricwise explain [OPTIONS] DEVICE RELATION [KEY...]"
     },
     footer =
-        "%nExamples:%n  fabricwise explain config/1/12%n  fabricwise explain tor-17 link peer=agg-0-0 --at 5m")
+        "%nExamples:%n  fabricwise explain config/1/12%n  fabricwise explain tor-17 10.3.135.9%n  fabricwise explain tor-17 link peer=agg-0-0 --at 5m")
 public final class ExplainCommand implements Callable<Integer> {
   private static final int MAX_READINGS = 64;
 
@@ -42,7 +43,7 @@ public final class ExplainCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "WHAT",
       description =
-          "An id; or a device, a relation and a key, as name=value pairs or one JSON object.")
+          "An id; a switch and an address, for the route that it takes; or a device, a relation and a key, as name=value pairs or one JSON object.")
   List<String> what = new ArrayList<>();
 
   @Option(
@@ -56,6 +57,19 @@ public final class ExplainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // A mistyped address gets an error, and is not taken for a relation that was never held.
+    boolean route = what.size() == 2 && what.get(1).matches("\\d+\\..*|(\\p{XDigit}*:){2}.*");
+    Explanation explanation =
+        route ? ask(Map.of("device", what.get(0), "address", what.get(1))) : askByIdOrKey();
+    String ifNone =
+        route
+            ? "The switch had no route for that address."
+            : "The device had never held that key by then.";
+    output.print(explanation, () -> Listings.of(explanation, ifNone));
+    return Output.exitCode(explanation.complete());
+  }
+
+  private Explanation askByIdOrKey() throws IOException, InterruptedException {
     Iterator<Map<String, String>> readings =
         (what.size() == 1
                 ? Stream.of(Map.of("id", what.getFirst()))
@@ -70,9 +84,7 @@ public final class ExplainCommand implements Callable<Integer> {
       Explanation next = ask(readings.next());
       found = next.roots().isEmpty() && found.longerKeys() != null ? found : next;
     }
-    Explanation explanation = found;
-    output.print(explanation, () -> Listings.of(explanation));
-    return Output.exitCode(explanation.complete());
+    return found;
   }
 
   private Explanation ask(Map<String, String> about) throws IOException, InterruptedException {

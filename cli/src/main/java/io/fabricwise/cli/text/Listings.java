@@ -28,7 +28,7 @@ public final class Listings {
 
   private Listings() {}
 
-  public static List<String> of(Explanation explanation) {
+  public static List<String> of(Explanation explanation, String ifNone) {
     List<String> lines =
         new ArrayList<>(Words.limits(explanation.missing(), explanation.lagging()));
     if (explanation.packet() != null) {
@@ -36,14 +36,14 @@ public final class Listings {
     } else if (explanation.longerKeys() != null) {
       lines.addAll(of(explanation.longerKeys()));
     } else if (explanation.roots().isEmpty() && explanation.complete()) {
-      lines.add("The device had never held that key by then.");
+      lines.add(ifNone);
     }
     lines.addAll(new ProofText(explanation.vertices()).trees(explanation.roots(), 0));
     Explanation current = explanation.current();
     if (current != null) {
       lines.add("");
       lines.add("What had changed of that by then, and what held the key instead:");
-      lines.addAll(of(current));
+      lines.addAll(of(current, ifNone));
     }
     return lines;
   }

@@ -11,6 +11,7 @@ import io.fabricwise.diagnosis.read.Proof;
 import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Spelling;
 import io.fabricwise.model.StateRecord;
@@ -85,12 +86,30 @@ public final class Explanations {
    * for.
    */
   public Explanation of(String device, Tuple.Key asked, @Nullable Instant at) {
-    Tuple.Key key = Spelling.plain(asked);
+    return of(device, Spelling.plain(asked), momentOf(device, at), at == null, List.of());
+  }
+
+  /** The same for the route that the device took for an address. */
+  public Explanation ofRoute(String device, Prefix address, @Nullable Instant at) {
+    long time = momentOf(device, at);
+    RouteMatch match = RouteMatch.find(marks, device, address, time);
+    List<Missing> doubts = match.doubts().stream().map(why -> new Missing(device, why)).toList();
+    return match
+        .route()
+        .map(key -> of(device, key, time, at == null, doubts))
+        .orElseGet(() -> explanation(null, List.of(), doubts));
+  }
+
+  private long momentOf(String device, @Nullable Instant at) {
     long time = at == null ? marks.now() : Times.of(at);
     Coverage coverage = requireNonNull(marks.including(List.of(device), time).get(device));
-    if (at == null && coverage.completeThrough() >= marks.now() - Durations.PULL_BACK) {
-      time = Math.min(time, coverage.completeThrough());
-    }
+    return at == null && coverage.completeThrough() >= marks.now() - Durations.PULL_BACK
+        ? Math.min(time, coverage.completeThrough())
+        : time;
+  }
+
+  private Explanation of(
+      String device, Tuple.Key key, long time, boolean present, List<Missing> doubts) {
     Result<StateRecord> result = marks.read(Ancestry.select(new Cause.ByKey(device, key), time));
     Optional<StateRecord> version = last(result, key);
     Optional<Reason> unknown = result.coverage().unseenDuring(time, time);
@@ -111,8 +130,9 @@ public final class Explanations {
             : new UnheardTime(marks, ancestry).wasEverUnheard(device, time))) {
       unknown = Optional.of(Reason.GAP);
     }
-    List<Missing> missing = unknown.map(reason -> new Missing(device, reason)).stream().toList();
-    long due = at == null ? marks.now() - Durations.PULL_BACK : time;
+    List<Missing> missing = new ArrayList<>(doubts);
+    unknown.ifPresent(reason -> missing.add(new Missing(device, reason)));
+    long due = present ? marks.now() - Durations.PULL_BACK : time;
     Explanation recorded = explanation(null, roots, missing);
     return version.isEmpty()
         ? withLongerKeys(recorded, result.items())

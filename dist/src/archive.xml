@@ -78,6 +78,7 @@
         <include>monitoring/alerts.yml</include>
         <include>monitoring/dashboard.json</include>
         <include>monitoring/prometheus.yml</include>
+        <include>python/fabricwise.py</include>
         <include>scenarios/**</include>
       </includes>
       <fileMode>0644</fileMode>

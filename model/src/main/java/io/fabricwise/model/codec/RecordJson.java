@@ -275,18 +275,18 @@ public final class RecordJson {
     return fields;
   }
 
-  private static List<JsonNode> list(JsonNode parent, String name) {
+  static List<JsonNode> list(JsonNode parent, String name) {
     require(!parent.hasNonNull(name) || parent.get(name).isArray(), "'%s' must be a list", name);
     return parent.path(name).valueStream().toList();
   }
 
-  private static void only(JsonNode node, Set<String> known) {
+  static void only(JsonNode node, Set<String> known) {
     require(node.isObject(), "expected a JSON object");
     node.fieldNames()
         .forEachRemaining(name -> require(known.contains(name), "unknown field '%s'", name));
   }
 
-  private static String text(JsonNode parent, String name) {
+  static String text(JsonNode parent, String name) {
     require(parent.hasNonNull(name), "'%s' is missing", name);
     require(parent.get(name).isTextual(), "'%s' must be text", name);
     return wellFormed(parent.get(name).asText());
@@ -296,7 +296,7 @@ public final class RecordJson {
     return parent.hasNonNull(name) ? text(parent, name) : "";
   }
 
-  private static long positive(JsonNode parent, String name) {
+  static long positive(JsonNode parent, String name) {
     JsonNode number = parent.path(name);
     require(
         number.isIntegralNumber() && number.canConvertToLong() && number.longValue() >= 1,

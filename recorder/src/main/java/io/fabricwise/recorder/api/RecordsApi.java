@@ -9,6 +9,7 @@ import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.api.ExportPage;
 import io.fabricwise.model.api.Recorded;
+import io.fabricwise.recorder.api.bulk.CountsLoader;
 import io.fabricwise.recorder.api.bulk.ExportCursor;
 import io.fabricwise.recorder.api.bulk.RecordLoader;
 import io.fabricwise.recorder.query.ClusterHistory;
@@ -37,12 +38,18 @@ final class RecordsApi {
   /** Apart, so that readers cannot keep records out. */
   void addTo(Routes routes, Routes exports) {
     routes.heavy().post("records", this::record);
+    routes
+        .heavy()
+        .post("counts", (grant, lines) -> reply(CountsLoader.load(streams, history, grant, lines)));
     exports.heavy().get("export", Set.of("device", "from", "expired", "began"), this::export);
     routes.post("seal", (_, _) -> seal());
   }
 
   private HttpResponse record(Grant grant, byte[] lines) {
-    Recorded recorded = RecordLoader.load(streams, history, resentFeeds, grant, lines);
+    return reply(RecordLoader.load(streams, history, resentFeeds, grant, lines));
+  }
+
+  private static HttpResponse reply(Recorded recorded) {
     return json(
         recorded.refusal() == null ? HttpStatus.OK : HttpStatus.UNPROCESSABLE_ENTITY, recorded);
   }

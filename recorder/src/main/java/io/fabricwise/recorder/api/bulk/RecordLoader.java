@@ -43,13 +43,13 @@ import org.jspecify.annotations.Nullable;
  * line of its stream is. Later lines of other devices may have travelled with it, and are counted.
  */
 public final class RecordLoader {
-  private static final int FRAME_BYTES = 2 << 20;
+  static final int FRAME_BYTES = 2 << 20;
 
   /**
    * A replica votes on a frame in one piece, on the thread that all recording waits for, and within
    * the time limit of one round. Its work goes with the streams, however small their batches are.
    */
-  private static final int FRAME_BATCHES = 1024;
+  static final int FRAME_BATCHES = 1024;
 
   private final Streams streams;
   private final ClusterHistory history;

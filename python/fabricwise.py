@@ -1,0 +1,288 @@
+"""Records a controller's changes and a switch's counts in a Fabricwise cluster.
+
+Needs Python 3.11 and nothing else. See docs/python.md.
+"""
+
+from __future__ import annotations
+
+import http.client
+import itertools
+import json
+import logging
+import ssl
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any, NamedTuple, Self
+
+Fields = Mapping[str, Any]
+
+_SECOND = 1_000_000
+_GRACE = 300_000  # How long after its end a second's counts may still be added to.
+_BEAT_S = 0.25
+_REQUEST_BYTES = 4 << 20
+_ROWS_IN_A_LINE = 4096
+_OUTCOMES = {"sent", "delivered", "acl_deny", "discard", "no_route"}
+_OUTCOMES |= {"dead_next_hop", "loop", "wrong_rack", "table_full"}
+_log = logging.getLogger("fabricwise")
+
+
+class Refused(Exception):
+    """The cluster will never take a line. Its device has stopped, and shows as lagging."""
+
+
+class _Line(NamedTuple):
+    device: Device
+    text: bytes
+
+
+def _now() -> int:
+    return time.time_ns() // 1000
+
+
+def _stamp(micros: int) -> str:
+    return (datetime(1970, 1, 1, tzinfo=UTC) + timedelta(microseconds=micros)).isoformat()
+
+
+def _whole(**numbers: int) -> None:
+    for name, number in numbers.items():
+        if type(number) is not int or number < 0:
+            raise ValueError(f"{name} must be a whole number, 0 or more, not {number!r}")
+
+
+class Device:
+    """One writer: a switch, a controller's process or a config repository. Thread-safe."""
+
+    def __init__(self, recorder: Recorder, name: str, counts: bool) -> None:
+        self.name = name
+        self._recorder = recorder
+        self._time = _now()
+        self.incarnation = self._time // 1000
+        self._counts = counts
+        self._seq = 0
+        self._counts_seq = 0
+        self._closed_through = 0
+        self._seconds: dict[int, Counter[tuple[int, int, str]]] = defaultdict(Counter)
+        self._refusal: str | None = None
+
+    def insert(self, relation: str, key: Fields, value: Fields, source: Fields | str) -> str:
+        """Records a base tuple, and returns the record's id."""
+        return self._record("insert", relation=relation, key=key, value=value, source=source)
+
+    def delete(self, relation: str, key: Fields, value: Fields, source: Fields | str) -> str:
+        return self._record("delete", relation=relation, key=key, value=value, source=source)
+
+    def derive(
+        self, relation: str, key: Fields, value: Fields, rule: str, causes: Iterable[Fields | str]
+    ) -> str:
+        """Records a tuple that a rule made. The first cause is the trigger."""
+        fields = {"relation": relation, "key": key, "value": value}
+        return self._record("derive", **fields, rule=rule, causes=list(causes))
+
+    def underive(
+        self, relation: str, key: Fields, value: Fields, rule: str, causes: Iterable[Fields | str]
+    ) -> str:
+        fields = {"relation": relation, "key": key, "value": value}
+        return self._record("underive", **fields, rule=rule, causes=list(causes))
+
+    def restated(self) -> str:
+        """Says that this run has recorded all of the device's tuples. Call it at each start."""
+        return self._record("restated")
+
+    def count(self, src: int, dst: int, outcome: str, packets: int, sent_at: float) -> None:
+        """Counts packets that were `sent` from here or ended here, by their Unix sending time."""
+        if outcome not in _OUTCOMES:
+            raise ValueError(f"outcome must be one of {sorted(_OUTCOMES)}, not {outcome!r}")
+        self._add(src, dst, sent_at, **{outcome: packets})
+
+    def transit(self, src: int, dst: int, received: int, handled: int, sent_at: float) -> None:
+        """Counts packets that came, and those of them that were forwarded, delivered or dropped."""
+        self._add(src, dst, sent_at, received=received, handled=handled)
+
+    def _add(self, src: int, dst: int, sent_at: float, **packets: int) -> None:
+        _whole(src=src, dst=dst, **packets)
+        second = int(sent_at) * _SECOND
+        if not self._counts:
+            raise ValueError(f"{self.name} was opened without counts=True")
+        if not self.incarnation * 1000 - _SECOND < second <= _now() + _SECOND:
+            raise ValueError(f"sent_at is {sent_at}, which is not within this device's run")
+        with self._recorder._room(self):
+            if second + _SECOND > self._closed_through:
+                added = {(src, dst, kind): number for kind, number in packets.items() if number}
+                self._recorder._backlog += sum(row not in self._seconds[second] for row in added)
+                self._seconds[second].update(added)
+            elif any(packets.values()):
+                span = {"from": _stamp(second), "to": _stamp(second + _SECOND - 1)}
+                self._record("gap", value={"stream": "counts", "reason": "late", **span})
+
+    def _record(self, op: str, **fields: Any) -> str:
+        with self._recorder._room(self):
+            line = self._line(op, self._tick(), seq=self._seq + 1, **fields)
+            self._seq += 1
+            self._recorder._records.append(line)
+            self._recorder._backlog += 1
+            return f"{self.name}/{self.incarnation}/{self._seq}"
+
+    def _tick(self) -> int:
+        self._time = max(self._time + 1, _now())
+        return self._time
+
+    def _line(self, op: str, at: int, **fields: Any) -> _Line:
+        head = {"device": self.name, "incarnation": self.incarnation, "time": _stamp(at), "op": op}
+        return _Line(self, json.dumps(head | fields, allow_nan=False).encode())
+
+    def _progress(self) -> _Line:
+        return self._line("progress", self._tick(), after_seq=self._seq)
+
+    def _take_counts(self) -> list[_Line]:
+        """Rows add up, so those of a second that is still open are sent too."""
+        lines = []
+        for second, counted in sorted(self._seconds.items()):
+            rows = list(counted.items())
+            for first in range(0, len(rows), _ROWS_IN_A_LINE):
+                pairs, transit = [], []
+                for (src, dst, kind), packets in rows[first : first + _ROWS_IN_A_LINE]:
+                    pair: dict[str, Any] = {"src": src, "dst": dst}
+                    if kind in _OUTCOMES:
+                        pairs.append(pair | {"outcome": kind, "packets": packets})
+                    else:
+                        transit.append(pair | {"received": 0, "handled": 0, kind: packets})
+                self._counts_seq += 1
+                seq = self._counts_seq
+                lines.append(self._line("counts", second, seq=seq, pairs=pairs, transit=transit))
+        self._seconds.clear()
+        self._closed_through = max(self._closed_through, _now() - _GRACE)
+        return [*lines, self._line("progress", self._closed_through, after_seq=self._counts_seq)]
+
+
+class Recorder:
+    """Sends its devices' lines from a thread of its own, to any node that takes them.
+
+    Calls wait once `backlog` records and rows of counts are unacknowledged.
+    """
+
+    def __init__(self, folder: str | Path, backlog: int = 100_000) -> None:
+        folder = Path(folder)
+        self._tls = ssl.create_default_context(cafile=folder / "ca.pem")
+        self._tls.load_cert_chain(folder / "credential.pem")
+        nodes = json.loads((folder / "cluster.json").read_bytes())["nodes"]
+        self._nodes = itertools.cycle([(node["host"], node["port"]) for node in nodes])
+        self._connection = self._connect()
+        self._changed = threading.Condition()
+        self._devices: dict[str, Device] = {}
+        self._records: list[_Line] = []
+        self._backlog = 0
+        self._most_backlog = backlog
+        self._rounds_wanted = self._rounds_begun = self._rounds_done = 0
+        self._closing = self._stopped = False
+        threading.Thread(target=self._run, name="fabricwise", daemon=True).start()
+
+    def device(self, name: str, counts: bool = False) -> Device:
+        """Begins a device's next incarnation. With `counts`, report all its packets from now on."""
+        with self._changed:
+            if name in self._devices:
+                raise ValueError(f"{name} is open already")
+            device = self._devices[name] = Device(self, name, counts)
+            self._records.append(device._progress())
+            return device
+
+    def flush(self, timeout: float = 30) -> None:
+        """Returns when all so far is acknowledged. Raises TimeoutError or Refused otherwise."""
+        with self._changed:
+            wanted = self._rounds_wanted = self._rounds_begun + 1
+            self._changed.notify_all()
+            if not self._changed.wait_for(lambda: self._rounds_done >= wanted, timeout):
+                raise TimeoutError("the cluster has not acknowledged every record")
+            if refusals := [each._refusal for each in self._devices.values() if each._refusal]:
+                raise Refused("; ".join(refusals))
+
+    def close(self, timeout: float = 30) -> None:
+        """Flushes, and stops."""
+        with self._changed:
+            if self._closing:
+                return
+            self._closing = True
+        try:
+            self.flush(timeout)
+        finally:
+            with self._changed:
+                self._stopped = True
+                self._changed.notify_all()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @contextmanager
+    def _room(self, device: Device) -> Iterator[None]:
+        """Holds the lock, once the backlog has room."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._backlog < self._most_backlog or self._closing)
+            if device._refusal:
+                raise Refused(device._refusal)
+            if self._closing:
+                raise ValueError("the recorder is closed")
+            yield
+
+    def _run(self) -> None:
+        while not self._stopped:
+            with self._changed:
+                self._changed.wait_for(lambda: self._rounds_wanted > self._rounds_begun, _BEAT_S)
+                self._rounds_begun += 1
+                devices = self._devices.values()
+                records = self._records + [each._progress() for each in devices]
+                counts = [line for each in devices if each._counts for line in each._take_counts()]
+                self._records, taken = [], self._backlog
+            # Records go first: they begin the incarnation, and hold the gaps of the counts.
+            self._send("/v1/records", records)
+            self._send("/v1/counts", counts)
+            with self._changed:
+                self._backlog -= taken
+                self._rounds_done += not self._stopped
+                self._changed.notify_all()
+        self._connection.close()
+
+    def _send(self, path: str, lines: list[_Line]) -> None:
+        pause = 0.01
+        while not self._stopped and (lines := [it for it in lines if not it.device._refusal]):
+            sizes = itertools.accumulate(len(line.text) + 1 for line in lines)
+            some = lines[: max(1, sum(size <= _REQUEST_BYTES for size in sizes))]
+            try:
+                done = self._post(path, some)
+                lines, pause = lines[done:], 0.01
+            except (OSError, http.client.HTTPException, ValueError) as error:
+                _log.warning("%s did not take the records: %s", self._connection.host, error)
+                self._connection.close()
+                self._connection = self._connect()
+                time.sleep(pause := min(2 * pause, 1))
+
+    def _post(self, path: str, lines: list[_Line]) -> int:
+        """Returns how many lines are saved. Raises if another node should be tried."""
+        self._connection.request("POST", path, b"\n".join(line.text for line in lines))
+        reply = self._connection.getresponse()
+        body = reply.read()
+        if reply.status == 200:
+            return len(lines)
+        if reply.status == 422 and (refusal := json.loads(body)["refusal"])["bad"]:
+            self._stop([lines[refusal["line"] - 1].device], refusal["reason"])
+            return int(refusal["line"]) - 1
+        if reply.status in (400, 403, 413):
+            self._stop([line.device for line in lines], body.decode())
+            return 0
+        raise http.client.HTTPException(f"{reply.status} {body.decode()}")
+
+    def _stop(self, devices: list[Device], reason: str) -> None:
+        with self._changed:
+            for device in set(devices):
+                device._refusal = f"{device.name}: {reason}"
+                _log.error("Nothing more is recorded for %s", device._refusal)
+            self._changed.notify_all()
+
+    def _connect(self) -> http.client.HTTPSConnection:
+        return http.client.HTTPSConnection(*next(self._nodes), timeout=5, context=self._tls)

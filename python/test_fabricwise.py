@@ -1,0 +1,188 @@
+"""The module and /v1/counts, against three real nodes. Run: python3 python/test_fabricwise.py"""
+
+import json
+import os
+import signal
+import ssl
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from fabricwise import Recorder, Refused
+
+COMMAND = Path(__file__).resolve().parents[1] / "fabricwise"
+PAST = "2026-03-01T10:"
+
+
+def run(*words):
+    done = subprocess.run([COMMAND, *words, "--cluster", folder], capture_output=True, text=True)
+    assert done.returncode in (0, 3), done.stderr
+    return done.stdout
+
+
+def setUpModule():
+    global folder, nodes
+    folder = unittest.enterModuleContext(tempfile.TemporaryDirectory()) + "/cluster"
+    unittest.addModuleCleanup(run, "cluster", "down")
+    nodes = json.loads(run("cluster", "up", "--nodes", "3", "--json"))["nodes"]
+    run("credential", "issue", "py", "--role", "device", "--devices", "py-*", "--out", folder + "2")
+
+
+def call(path, lines=None, holder=None):
+    tls = ssl.create_default_context(cafile=f"{folder}/ca.pem")
+    tls.load_cert_chain(f"{holder or folder}/credential.pem")
+    body = lines and "\n".join(map(json.dumps, lines)).encode()
+    for _ in range(600):
+        try:
+            return json.load(urllib.request.urlopen(nodes[-1]["url"] + path, body, context=tls))
+        except urllib.error.HTTPError as error:
+            reply = json.load(error)
+            if error.code != 503 and reply.get("refusal", {}).get("bad", True):
+                return reply
+        time.sleep(0.1)
+    raise TimeoutError(path)
+
+
+def until(ask, done):
+    deadline = time.monotonic() + 120
+    while not done(reply := ask()):
+        assert time.monotonic() < deadline, reply
+        time.sleep(0.1)
+    return reply
+
+
+def prefix(rack):
+    return f"10.0.{rack}.0/24"
+
+
+def tuples(rack, other):
+    """A rack's switch, with a cable to the other's."""
+    peer = f"tor-{other}"
+    yield "inventory", "rack", {"rack": rack, "prefix": prefix(rack)}, {"switch": f"tor-{rack}"}
+    yield f"tor-{rack}", "attached", {"prefix": prefix(rack)}, {}
+    yield f"tor-{rack}", "link", {"peer": peer}, {}
+    for dst, action, via in ((rack, "local", ""), (other, "next", peer)):
+        key = {"table": "main", "dst": prefix(dst), "name": "r"}
+        yield f"tor-{rack}", "route", key, {"action": action, "via": via}
+
+
+class ModuleTest(unittest.TestCase):
+    def test_counts_make_a_loss_observed_and_a_late_one_makes_a_gap(self):
+        with Recorder(folder) as recorder:
+            names = ("inventory", "repo", "tor-1", "tor-2")
+            devices = {name: recorder.device(name, counts="tor" in name) for name in names}
+            for name, *fields in [*tuples(1, 2), *tuples(2, 1)]:
+                devices[name].insert(*fields, "inventory")
+            for device in devices.values():
+                device.restated()
+
+            # Another test's inventory has the same name, so earlier times lie in a gap.
+            restated = time.time()
+            began = until(time.time, lambda now: now > restated + 1)
+            since = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(began))
+
+            def send(outcome):
+                now = time.time()
+                devices["tor-1"].count(1, 2, "sent", 100, now)
+                devices["tor-2"].count(1, 2, outcome, 100, now)
+                for switch in ("tor-1", "tor-2"):
+                    devices[switch].transit(1, 2, 100, 100, now)
+                return call(f"/v1/why?src=1&dst=2&since={since}")
+
+            until(lambda: send("delivered"), lambda it: it.get("verdict") == "no_fault")
+            source = {"file": "acl.conf", "line": 12}
+            line = devices["repo"].insert("block", {"name": "old"}, {}, source)
+            key = {"name": "old", "priority": 9, "src": "0.0.0.0/0", "dst": prefix(2), "port": 0}
+            devices["tor-2"].derive("acl", key, {"action": "deny"}, "place", [line])
+            answer = until(
+                lambda: send("acl_deny"),
+                lambda it: it["complete"] and (it["loss"] or {}).get("evidence") == "observed",
+            )
+            self.assertEqual([line], [cause["vertex"] for cause in answer["causes"]])
+
+            until(time.time, lambda now: now > began + 2)
+            recorder.flush()
+            devices["tor-2"].count(1, 2, "delivered", 1, began)
+        self.assertIn('"reason":"late"', run("export", "--device", "tor-2"))
+
+    def test_nothing_is_lost_or_doubled_when_its_node_is_killed(self):
+        with Recorder(folder + "2", backlog=500) as recorder:
+            device = recorder.device("py-busy")
+
+            def write(thread):
+                for number in range(1500):
+                    device.insert("note", {"thread": thread, "n": number}, {}, "inventory")
+                    if (thread, number) == (0, 700):
+                        os.kill(nodes[0]["pid"], signal.SIGKILL)
+
+            threads = [threading.Thread(target=write, args=(each,)) for each in range(2)]
+            [thread.start() for thread in threads]
+            [thread.join() for thread in threads]
+            recorder.flush(120)
+        nodes[:] = json.loads(run("cluster", "up", "--json"))["nodes"]
+        lines = map(json.loads, run("export", "--device", "py-busy").splitlines())
+        keys = [(line["key"]["thread"], line["key"]["n"]) for line in lines if "seq" in line]
+        self.assertEqual([(each, n) for each in range(2) for n in range(1500)], sorted(keys))
+
+    def test_a_refused_line_stops_only_its_device(self):
+        recorder = Recorder(folder + "2")
+        foreign, bad, good = map(recorder.device, ("other", "py-bad", "py-good"))
+        with self.assertRaises(TypeError):
+            good.insert("note", {"n": object()}, {}, "inventory")
+        kept = bad.insert("note", {"n": 1}, {}, "inventory")
+        bad.insert("note", {"n": 2}, {}, "no such source")
+        after = good.insert("note", {"n": 3}, {}, "inventory")
+        with self.assertRaisesRegex(Refused, "other: .*may not write.*py-bad: a source is"):
+            recorder.close(120)
+        self.assertRaises(Refused, foreign.restated)
+        self.assertTrue(after.endswith("/1"))
+        for record in (kept, after):
+            self.assertEqual([record], call(f"/v1/explain?id={record}")["roots"])
+
+
+class CountsTest(unittest.TestCase):
+    def test_lines_are_saved_once_and_bad_ones_are_named(self):
+        def line(device, op, time, **fields):
+            return {"device": device, "incarnation": 1, "op": op, "time": PAST + time} | fields
+
+        def counts(device, seq, outcome, packets, time="01:00Z"):
+            pairs = [{"src": 3, "dst": 4, "outcome": outcome, "packets": packets}]
+            return line(device, "counts", time, seq=seq, pairs=pairs)
+
+        def refusal(*lines, holder=None):
+            return call("/v1/counts", lines, holder)["refusal"]["reason"]
+
+        self.assertIn("must follow a record", refusal(counts("tor-3", 1, "sent", 70)))
+        seqs, records = {}, []
+        for device, relation, key, value in [*tuples(3, 4), *tuples(4, 3)]:
+            seqs[device] = seqs.get(device, 0) + 1
+            fields = {"relation": relation, "key": key, "value": value, "source": "inventory"}
+            records.append(line(device, "insert", "00:00Z", seq=seqs[device], **fields))
+        records += [line(each, "progress", "05:00Z", after_seq=seqs[each]) for each in seqs]
+        self.assertEqual({"acknowledged": len(records)}, call("/v1/records", records))
+
+        good = [counts("tor-3", 1, "sent", 70), counts("tor-4", 1, "delivered", 70)]
+        good += [line(each, "progress", "05:00Z", after_seq=1) for each in ("tor-3", "tor-4")]
+        for _ in range(2):
+            self.assertEqual({"acknowledged": 4}, call("/v1/counts", good))
+
+        later = {"time": "06:00Z"}
+        self.assertIn("must be seq 2", refusal(counts("tor-3", 3, "sent", 1, **later)))
+        self.assertIn("'outcome'", refusal(counts("tor-3", 2, "silent", 1, **later)))
+        self.assertIn("'packets'", refusal(counts("tor-3", 2, "sent", -1, **later)))
+        self.assertIn("whole second", refusal(counts("tor-3", 2, "sent", 1, "06:00.5Z")))
+        self.assertIn("may not write", refusal(good[0], holder=folder + "2"))
+        self.assertTrue(refusal(counts("tor-3", 1, "sent", 71)), "another content for one seq")
+        self.assertTrue(refusal(counts("tor-3", 2, "sent", 1, "02:00Z")), "behind the mark")
+        window = f"since={PAST}00:30Z&until={PAST}04:00Z"
+        spans = call(f"/v1/traffic?src=3&dst=4&{window}")["spans"]
+        self.assertEqual([70, 70], [sum(it[n] for it in spans) for n in ("sent", "delivered")])
+
+
+if __name__ == "__main__":
+    unittest.main()

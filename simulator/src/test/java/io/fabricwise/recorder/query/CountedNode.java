@@ -9,6 +9,7 @@ import io.fabricwise.recorder.follow.SteppedFeed;
 import io.fabricwise.recorder.store.LocalHistory;
 import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.wire.DeviceNames;
+import io.fabricwise.wire.StateLag;
 import java.lang.reflect.InvocationHandler;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,7 @@ public final class CountedNode {
   private final SteppedFeed feed;
   private boolean asking;
 
-  public CountedNode(LocalHistory store, int stepsLate) {
+  public CountedNode(LocalHistory store, int stepsLate, StateLag lag) {
     Placement placement = Placement.evenlyOver(List.of(NAME));
     Streams streams =
         Reflection.newProxy(
@@ -50,7 +51,7 @@ public final class CountedNode {
     Replica replica = counting(new LocalReplica(store, streams, Runnable::run));
     history = new ClusterHistory(streams, _ -> replica);
     diagnoser = new Diagnoser(history.tables());
-    feed = new SteppedFeed(store, history.copies(), history, stepsLate);
+    feed = new SteppedFeed(store, history.copies(), history, stepsLate, lag);
   }
 
   public void followTheFeed() {

@@ -24,9 +24,12 @@ import io.fabricwise.simulator.scenario.ScenarioReader;
 import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
 import io.fabricwise.wire.FrameReply;
+import io.fabricwise.wire.StateLag;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Questions through a node's real feed, index and caches, in virtual time. One node's feed is level
- * with the store, and the other's marks are 1.8 s late.
+ * with the store, and another's is 1.8 s behind it. For two more, recording itself is 5 s and 30 s
+ * late, and the home lacks state, as under overload.
  */
 class FedAnswersTest {
   private static final Path SCENARIO = Path.of("src/test/resources/pinned/oncall-small.yaml");
@@ -50,7 +54,27 @@ class FedAnswersTest {
   private VirtualRun run;
   private CountedNode level;
   private CountedNode late;
+  private List<Overloaded> overloaded;
   private int steps;
+
+  /** Its clock is ahead of all that has been recorded. */
+  private record Overloaded(long lateMicros, LocalHistory raw, CountedNode node) {
+    static Overloaded by(long lateMicros, Store store, LocalHistory onTime) {
+      LocalHistory raw = store.history(() -> onTime.now() + lateMicros);
+      return new Overloaded(lateMicros, raw, new CountedNode(raw, 0, StateLag.LAG_MUCH));
+    }
+
+    void answersAsTheRawRecordsDo(Question onTime) {
+      Instant until = onTime.until();
+      Question question =
+          until == null
+              ? onTime
+              : onTime.during(onTime.since(), Times.instant(Times.of(until) + lateMicros));
+      node.followTheFeed();
+      assertThat(Json.write(node.why(question, true)))
+          .isEqualTo(Json.write(new Diagnoser().why(raw, question)));
+    }
+  }
 
   @Test
   void answersAreThoseOfTheRawRecordsAndCostNoMoreWhenMarksAreLate(@TempDir Path folder)
@@ -62,8 +86,12 @@ class FedAnswersTest {
     try (Store store = Store.open(folder, StoreOptions.DEFAULTS, _ -> {})) {
       run = VirtualRun.into(into(store), scenario);
       LocalHistory raw = store.history(run.history()::now);
-      level = new CountedNode(raw, 0);
-      late = new CountedNode(raw, STEPS_LATE);
+      level = new CountedNode(raw, 0, StateLag.LAG_NONE);
+      late = new CountedNode(raw, STEPS_LATE, StateLag.LAG_NONE);
+      overloaded =
+          List.of(
+              Overloaded.by(5 * Times.SECOND, store, raw),
+              Overloaded.by(30 * Times.SECOND, store, raw));
       stepUntil(times.remove());
       asked =
           run.play(
@@ -71,6 +99,7 @@ class FedAnswersTest {
                 level.followTheFeed();
                 String expected = Json.write(new Diagnoser().why(raw, question));
                 assertThat(Json.write(level.why(question, true))).isEqualTo(expected);
+                overloaded.forEach(each -> each.answersAsTheRawRecordsDo(question));
                 // The level node may have given that window, so the late one must check (C3302).
                 boolean mayBeARepeat = endsShortlyBefore(question, raw.now());
                 var answer = late.why(question, !mayBeARepeat);
@@ -82,13 +111,16 @@ class FedAnswersTest {
               });
     }
 
-    for (CountedNode node : List.of(level, late)) {
+    List<CountedNode> nodes = new ArrayList<>(List.of(level, late));
+    overloaded.forEach(each -> nodes.add(each.node()));
+    for (CountedNode node : nodes) {
       System.out.printf(
           "For each question: %.2f rounds, %.0f records. %d checks in all%n",
           (double) node.rounds / asked.size(), (double) node.records / asked.size(), node.checks);
     }
     assertThat(asked).map(Asked::describe).filteredOn(it -> !it.endsWith(": RIGHT")).isEmpty();
-    for (CountedNode node : List.of(level, late)) {
+    for (CountedNode node : nodes) {
+      assertThat(node.rounds).as("rounds in all").isLessThan(level.rounds * 5 / 4);
       assertThat((double) node.rounds / asked.size()).as("rounds").isLessThan(MOST_ROUNDS);
       assertThat((double) node.records / asked.size()).as("records").isLessThan(MOST_RECORDS);
       assertThat(node.checks).as("checks: one finds that there are no samples").isLessThan(2);
@@ -105,6 +137,7 @@ class FedAnswersTest {
       run.playUntil((steps + 1) * STEP_SECONDS);
       level.followTheFeed();
       late.followTheFeed();
+      overloaded.forEach(each -> each.node().followTheFeed());
     }
   }
 

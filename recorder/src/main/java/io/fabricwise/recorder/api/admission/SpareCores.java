@@ -28,6 +28,7 @@ final class SpareCores {
   private int looks;
   private int crowded;
   private volatile int questions;
+  private volatile boolean full;
 
   SpareCores(int cores) {
     this.cores = cores;
@@ -50,7 +51,8 @@ final class SpareCores {
       return;
     }
     int before = questions;
-    if (crowded <= MOST_CROWDED || delayMicros <= HARMLESS_DELAY) {
+    full = crowded > MOST_CROWDED && delayMicros > HARMLESS_DELAY;
+    if (!full) {
       // Questions also wait for peers and disks, so more than the cores may fit.
       questions = Math.min(before + 1, Math.max(cores, running + 1));
     } else if (running > 0) {
@@ -58,6 +60,11 @@ final class SpareCores {
     }
     looks = 0;
     crowded = 0;
+  }
+
+  /** Whether every core is taken, and changes feel it. */
+  boolean areAllTaken() {
+    return full;
   }
 
   int questions() {

@@ -1,0 +1,49 @@
+# Questions while recording is late
+
+## The problem
+
+At full load one machine [collapsed from 58 s](../runs/where-the-time-goes.md#bd8620bc-full-size-on-one-machine) and never recovered. The run's own events show what a question read as that happened:
+
+| Seconds | CPU, ms | Rounds to peers | The most frequent |
+|---|--:|--:|---|
+| 45 to 55 | 63 | 3.2 | Counts, and routes' ids |
+| 55 to 60 | 71 | 6.3 | Counts; workers' `plan`; aggs' marks |
+| 60 to 65 | 93 | 16 | Spines' and aggs' marks; aggs' members and links |
+| 80 to 100 | 150 | 20 | Aggs' members and links |
+| 120 to 160 | 438 | 71 | Aggs' links, 186 at a time |
+
+So questions had left the index. Three rules sent them, and each was there to tell a late device from a late home:
+
+- A home that lacks any state is not believed once a device's mark is 2.8 s old. Under overload every home lacks some.
+- A mark that has stood still for 1.5 s is checked on the replication thread. Under overload marks move in jerks.
+- A mark that leaps by 10 s is taken for a load of history, and so is an agent's backlog.
+
+Nothing held questions back either. They took 4.7 cores in the steady phase, in which most were refused.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Believe the home whatever the mark's age | No. A gap that is stated late could hide from a question about the past for as long as the home lags (W624) |
+| Each node reads the late devices' coverage from their replicas, in the background | 60,000 reads a second when all are late. Estimated at half a core, just when there is none |
+| A holder that is ahead takes over telling of that device | Each change of home costs a summary and a backlog on every node, and they would flap |
+| **Chosen:** the other holders add their coverage of late devices to their frames (`Witness`) | Nothing is sent while marks are under a second old. Whatever was acknowledged is on two of three holders, so the home and one witness have seen it all |
+
+A witness that knows of another gap or incarnation, or has a mark by which the device would not lag, confirms nothing. That device is then read from its replicas, as before. It is the home that is late there.
+A device that has once kept time stays live after a leap. Counts are no longer compared across replicas when the device's state lags anyway.
+
+## Recording wins
+
+A constant cost is not enough on a machine that is full: 100 questions a second still take their cores. When a quarter of the live devices are 2 s behind, no core is idle and changes feel it, a node begins five questions a second
+for each credential. The others wait in its queue, on no thread. That is better for them too: a question that is answered after the marks have caught up is complete.
+With idle cores, as when agents are cut off, nothing is held back, and answers name what lags.
+
+## What it gains
+
+`FedAnswersTest`, with the real feed and index, and a home that lacks state. All answers equal those from the raw records.
+
+| Marks | Rounds | Records | Checks in all |
+|---|--:|--:|--:|
+| On time | 3.78 | 135 | 1 |
+| 5 s late | 3.84 | 138 | 1 |
+| 30 s late | 4.01 | 144 | 1 |

@@ -29,11 +29,11 @@ import java.util.*;
 import java.util.concurrent.*;
 import io.fabricwise.model.codec.*;
 
-/** Tallgrass at full rate in virtual time (small tables). Writes seconds 6 to 10 to the file in its one argument. */
+/** Tallgrass at full rate in virtual time (small tables). Writes seconds 6 to 10 to the file in its one argument, and all state before them to the same name with .first. */
 public class MakeTape {
   static final long START = Times.parse("2028-06-01T12:00:00Z");
   static int second = -1;
-  static DataOutputStream live;
+  static DataOutputStream live, first;
   static long[] n = new long[3], bytes = new long[3];
   static synchronized void take(Batch b) {
     try {
@@ -41,6 +41,7 @@ public class MakeTape {
         int k = b.getKindValue();
         n[k]++; bytes[k] += e.size();
         if (second >= 6 && second < 10) write(live, b, e.toByteArray(), second - 6);
+        else if (second < 6 && k == 0) write(first, b, e.toByteArray(), 0);
       }
     } catch (IOException x) { throw new UncheckedIOException(x); }
   }
@@ -53,7 +54,8 @@ public class MakeTape {
   public static void main(String[] a) throws Exception {
     int seconds = 11, threads = 5;
     live = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(a[0]), 1 << 20));
-    String yaml = Files.readString(Path.of("scenarios/tallgrass.yaml")).replace("per_rack", "per_pod").replaceAll("(?m)^  (routes|acl_entries): .*\n", "");
+    first = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(a[0] + ".first"), 1 << 20));
+    String yaml = Files.readString(Path.of(System.getProperty("scenario", "scenarios/tallgrass.yaml"))).replace("per_rack", "per_pod").replaceAll("(?m)^  (routes|acl_entries): .*\n", "");
     Scenario scenario = ScenarioReader.parse("t", yaml);
     Plan plan = Plan.of(scenario);
     Transport tap = (node, kind, listener) -> new Transport.Connection() {
@@ -85,7 +87,7 @@ public class MakeTape {
         agents.controllers().poll();
       }
       agents.flush(Duration.ofMinutes(10));
-      if (second == 10) live.close();
+      if (second == 10) { live.close(); first.close(); }
       System.out.println(second + " entries " + Arrays.toString(n) + " bytes " + Arrays.toString(bytes) + " ms " + (System.nanoTime() - t0) / 1000000);
     }
     System.exit(0);

@@ -1,5 +1,6 @@
 package io.fabricwise.model.codec;
 
+import com.google.common.primitives.Longs;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.model.BadInputException;
@@ -108,13 +109,16 @@ public final class RecordCodec {
   }
 
   public static Op op(byte[] entry) {
-    return op(new Wire.In(entry));
+    return entry.length > 0 && entry[0] >= 0 && entry[0] < OPS.length
+        ? OPS[entry[0]]
+        : op(new Wire.In(entry));
   }
 
   public static long time(byte[] entry) {
-    Wire.In in = new Wire.In(entry);
-    op(in);
-    return in.leading(8);
+    var unused = op(entry);
+    require(entry.length > Long.BYTES, "malformed entry: it ends too early");
+    return Longs.fromBytes(
+        entry[1], entry[2], entry[3], entry[4], entry[5], entry[6], entry[7], entry[8]);
   }
 
   private static Op op(Wire.In in) {

@@ -147,7 +147,10 @@ class BlockCodecTest {
     int refused = 0;
     for (int i = 0; i < 4000; i++) {
       PacketBlockWriter writer = new PacketBlockWriter();
-      fill(writer, 1, random);
+      // Some have more packets than a check sums at once.
+      for (int fills = i % 10 == 0 ? 8 : 1; fills > 0; fills--) {
+        fill(writer, 1, random);
+      }
       byte[] block = i % 2 == 0 ? writer.seal() : counts(random).encode();
       Bits.Out damaged = new Bits.Out(0);
       int at = 6 + random.nextInt(i % 3 == 0 ? Math.min(40, block.length - 6) : block.length - 6);

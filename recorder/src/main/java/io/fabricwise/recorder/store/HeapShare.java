@@ -8,6 +8,8 @@ package io.fabricwise.recorder.store;
 public enum HeapShare {
   /** Entries that are not sealed yet. */
   TAILS(4, 512),
+  /** Arrays that tails have given up. */
+  SPARE_ARRAYS(256, 24),
   /** The index of each stream's newest rows. Those of 3,600 switches take up to 320 MiB. */
   OPEN_RUNS(10, 384),
   /** Decoded blocks, and pages of the store's index. */

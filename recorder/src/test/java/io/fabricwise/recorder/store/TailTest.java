@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -36,6 +37,30 @@ class TailTest {
 
     assertThat(held.entry(1)).asString().isEqualTo("one");
     assertThat(held.entry(2)).asString().isEqualTo("two");
+  }
+
+  @Test
+  void noOtherTailFillsTheArrayOfASealedBlockThatIsStillRead() {
+    String block = "x".repeat(20_000);
+    Tail tail = tailOf(block);
+    Tail held = tail.snapshot();
+    tail.dropThrough(1).trimmed();
+
+    tailOf("y".repeat(block.length()));
+
+    assertThat(held.entry(1)).asString().isEqualTo(block);
+  }
+
+  @Test
+  void spareArraysAreUsedAgainAndNoSizeCrowdsTheOthersOut() {
+    SpareArrays spare = new SpareArrays(64 << 10);
+    byte[] wanted = spare.take(20_000);
+    Stream.generate(() -> spare.take(5000)).limit(20).toList().forEach(spare::giveBack);
+
+    spare.giveBack(wanted);
+
+    assertThat(spare.take(17_000)).isSameAs(wanted);
+    assertThat(spare.take(17_000)).isNotSameAs(wanted);
   }
 
   @Test

@@ -24,6 +24,11 @@ public final class Rows {
     return in.leading(8);
   }
 
+  /** Of the row that starts at this place. */
+  public static long timeAt(byte[] bytes, int from) {
+    return Long.reverseBytes((long) RowPattern.WORDS.get(bytes, from + 1));
+  }
+
   public static void skipValue(Wire.In in) {
     int tag = (int) in.unsigned();
     switch (tag) {

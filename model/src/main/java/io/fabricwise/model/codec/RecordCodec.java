@@ -1,8 +1,8 @@
 package io.fabricwise.model.codec;
 
-import com.google.common.primitives.Longs;
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.primitives.Longs;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Gaps;

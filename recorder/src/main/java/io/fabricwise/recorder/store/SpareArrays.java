@@ -1,8 +1,9 @@
 package io.fabricwise.recorder.store;
 
-import java.util.Collections;
 import static java.util.Comparator.comparingLong;
+
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;

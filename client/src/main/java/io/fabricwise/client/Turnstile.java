@@ -18,6 +18,10 @@ final class Turnstile {
     return enter().thenCompose(turn -> call.get()).whenComplete((result, error) -> leave());
   }
 
+  synchronized int waiting() {
+    return waiting.size();
+  }
+
   private synchronized CompletableFuture<Void> enter() {
     if (free > 0) {
       free--;

@@ -27,6 +27,22 @@ class ServerTest {
   }
 
   @Test
+  void oneWithSeveralQuestionsHasStalledLongBeforeAnyIsOverdue() throws InterruptedException {
+    Server busy = new Server(URI.create("https://b"));
+    Server other = new Server(URI.create("https://c"));
+    other.repliedAtNanos = System.nanoTime() + PATIENCE.toNanos();
+    busy.onSent();
+    Thread.sleep(Server.STALLED_AFTER.toMillis() + 1);
+    assertThat(busy.hasStalledBeside(List.of(busy, other))).as("with one").isFalse();
+
+    busy.onSent();
+    busy.onSent();
+
+    assertThat(busy.hasStalledBeside(List.of(busy, other))).isTrue();
+    assertThat(busy.hasStalledBeside(List.of(busy, silent))).isFalse();
+  }
+
+  @Test
   void butNotWhenAllAreSilent() {
     assertThat(silent.isFrozenBeside(List.of(silent, silent("https://b")), PATIENCE)).isFalse();
   }

@@ -29,6 +29,21 @@ class ServersTest {
     assertThat(first()).isNotSameAs(usual);
   }
 
+  @Test
+  void aNodeThatAnswersSlowlyGetsAShorterQueue() {
+    Server cold = servers.all.get(0);
+    for (Server each : servers.all) {
+      each.onAnswer(Duration.ofMillis(each.equals(cold) ? 200 : 40).toNanos());
+      each.repliedAtNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
+    }
+
+    for (int i = 0; i < 44; i++) {
+      servers.inOrder(Duration.ofHours(1), true, null, null).get(0).onSent();
+    }
+
+    assertThat(servers.all).map(each -> each.underWay.get()).containsExactly(4, 20, 20);
+  }
+
   private Server first() {
     return servers.inOrder(Duration.ofSeconds(1), true, "17 903", null).get(0);
   }

@@ -1,5 +1,6 @@
 package io.fabricwise.model.codec;
 
+import com.google.common.primitives.Bytes;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.model.packet.Counts;
@@ -89,6 +90,8 @@ public final class PairSeries {
     private final LongArrayList byPair = new LongArrayList();
     private final LongArrayList spanStarts = new LongArrayList();
     private final LongArrayList spanLengths = new LongArrayList();
+    private final LongArrayList column = new LongArrayList();
+    private final Bits.Out out = new Bits.Out(256);
 
     public byte[] write(List<byte[]> blocks) {
       numberOfPair.clear();
@@ -141,40 +144,39 @@ public final class PairSeries {
     private byte[] encode(int[] starts) {
       long[] keys = numberOfPair.keySet().toLongArray();
       Arrays.sort(keys);
-      Bits.Out spans = new Bits.Out(256);
-      spans.number(spanStarts.size());
-      Column.write(spans, spanStarts.elements(), 0, 1, spanStarts.size());
-      Column.write(spans, spanLengths.elements(), 0, 1, spanLengths.size());
-      List<byte[]> parts = new ArrayList<>(List.of(spans.toBytes()));
+      int directoryEnd = entryAt(keys.length);
+      ByteBuffer directory = ByteBuffer.allocate(directoryEnd).putInt(keys.length);
+      out.clear();
+      out.number(spanStarts.size());
+      Column.write(out, spanStarts.elements(), spanStarts.size());
+      Column.write(out, spanLengths.elements(), spanLengths.size());
       for (long key : keys) {
         int pair = numberOfPair.get(key);
-        parts.add(columns(starts[pair] * FIELDS, starts[pair + 1] - starts[pair]));
+        out.put(0, (int) -out.bits() & 7);
+        directory.putLong(key).putInt(directoryEnd + out.size());
+        writeColumns(starts[pair] * FIELDS, starts[pair + 1] - starts[pair]);
       }
-      ByteBuffer series =
-          ByteBuffer.allocate(
-              entryAt(keys.length) + parts.stream().mapToInt(part -> part.length).sum());
-      series.putInt(keys.length);
-      int start = entryAt(keys.length);
-      for (int i = 0; i < keys.length; i++) {
-        start += parts.get(i).length;
-        series.putLong(keys[i]).putInt(start);
-      }
-      parts.forEach(series::put);
-      return series.array();
+      return Bytes.concat(directory.array(), out.toBytes());
     }
 
-    private byte[] columns(int first, int count) {
+    private void writeColumns(int first, int count) {
       long[] values = byPair.elements();
       for (int at = first + (count - 1) * FIELDS; at > first; at -= FIELDS) {
         values[at + SPAN] -= values[at - FIELDS + SPAN];
       }
-      Bits.Out out = new Bits.Out(2 * count + 16);
       out.number(count);
       out.number(values[first + SPAN]);
-      Column.write(out, values, first + FIELDS + SPAN, FIELDS, count - 1);
-      Column.write(out, values, first + OUTCOME, FIELDS, count);
-      Column.write(out, values, first + PACKETS, FIELDS, count);
-      return out.toBytes();
+      writeColumn(first + FIELDS + SPAN, count - 1);
+      writeColumn(first + OUTCOME, count);
+      writeColumn(first + PACKETS, count);
+    }
+
+    private void writeColumn(int first, int count) {
+      column.size(Math.max(count, column.size()));
+      for (int i = 0; i < count; i++) {
+        column.elements()[i] = byPair.elements()[first + i * FIELDS];
+      }
+      Column.write(out, column.elements(), count);
     }
   }
 }

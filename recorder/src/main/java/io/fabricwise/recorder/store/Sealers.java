@@ -17,6 +17,10 @@ import java.util.stream.Stream;
  */
 final class Sealers {
   private static final Duration BACKLOG = Duration.ofMillis(50);
+
+  /** Of 20 ms or more each. The feed reads a device's records within 200 ms. */
+  private static final int ROUNDS_FOR_THE_FEED = 12;
+
   private static final int HELPERS = Math.min(2, Runtime.getRuntime().availableProcessors() / 3);
 
   private final Registry registry;
@@ -37,7 +41,10 @@ final class Sealers {
   void sealDue() {
     Set<StoredStream> distinct = new LinkedHashSet<>();
     registry.toSeal.drainTo(distinct);
-    Queue<StoredStream> due = new ConcurrentLinkedQueue<>(distinct);
+    Queue<StoredStream> due = new ConcurrentLinkedQueue<>();
+    for (StoredStream stream : distinct) {
+      (stream.putsOffSealing(ROUNDS_FOR_THE_FEED) ? registry.toSeal : due).add(stream);
+    }
     Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     List<Thread> helping = new ArrayList<>();
     long began = System.nanoTime();

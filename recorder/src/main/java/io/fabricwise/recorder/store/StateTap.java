@@ -21,6 +21,7 @@ public final class StateTap {
 
   private final Registry registry;
   private final String device;
+  private int listing;
   private List<StoredStream> listed = List.of();
   private StoredStream[] streams = {};
   private Confirmed[] confirmed = {};
@@ -33,7 +34,9 @@ public final class StateTap {
 
   @SuppressWarnings("ReferenceEquality") // Each of these is replaced when it changes.
   public Change look() {
-    List<StoredStream> all = registry.of(device);
+    int latest = registry.listing();
+    List<StoredStream> all = latest == listing ? listed : registry.of(device);
+    listing = latest;
     boolean other = all != listed;
     if (other) {
       listed = all;

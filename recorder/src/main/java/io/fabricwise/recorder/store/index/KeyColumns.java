@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store.index;
 
+import io.fabricwise.recorder.store.block.Rows;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Shape;
 import io.fabricwise.model.codec.Wire;
@@ -52,8 +53,15 @@ final class KeyColumns {
     return relation.equals(Relations.ACL) || relation.equals(Relations.FLOW);
   }
 
-  /** Moves the cursor, which is on {@code bytes}, past a tuple's shape. */
-  static KeyColumns read(Wire.In in, byte[] bytes) {
+  /**
+   * Moves the cursor, which is at a row in {@code bytes}, past its tuple's shape. Null if the row
+   * changes no state.
+   */
+  static @Nullable KeyColumns ofRow(Wire.In in, byte[] bytes) {
+    if (!Rows.op(in).changesState()) {
+      return null;
+    }
+    in.skip(Long.BYTES);
     int from = in.position();
     in.skip(in.count());
     int to = in.position();

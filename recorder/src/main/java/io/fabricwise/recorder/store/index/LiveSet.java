@@ -1,9 +1,7 @@
 package io.fabricwise.recorder.store.index;
 
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
+import org.roaringbitmap.longlong.LongIterator;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Compression;
 import io.fabricwise.recorder.store.shelf.Key;
@@ -62,12 +60,12 @@ final class LiveSet implements Shelf.Cached {
 
   static void write(Shelf shelf, int stream, long seq, Roaring64NavigableMap live) {
     LongArrayList chunks = new LongArrayList();
-    for (PeekingIterator<Long> seqs = Iterators.peekingIterator(live.iterator());
-        seqs.hasNext(); ) {
-      long chunk = requireNonNull(seqs.peek()) >>> CHUNK_BITS;
+    LongIterator seqs = live.getLongIterator();
+    for (long next = seqs.hasNext() ? seqs.next() : -1; next >= 0; ) {
+      long chunk = next >>> CHUNK_BITS;
       BitSet bits = new BitSet();
-      while (seqs.hasNext() && requireNonNull(seqs.peek()) >>> CHUNK_BITS == chunk) {
-        bits.set(bit(requireNonNull(seqs.next())));
+      for (; next >>> CHUNK_BITS == chunk; next = seqs.hasNext() ? seqs.next() : -1) {
+        bits.set(bit(next));
       }
       chunks.add(chunk);
       shelf.put(key(stream, seq, chunks.size()), Compression.compress(bits.toByteArray()));

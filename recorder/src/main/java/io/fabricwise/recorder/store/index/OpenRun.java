@@ -1,7 +1,8 @@
 package io.fabricwise.recorder.store.index;
 
+import org.jspecify.annotations.Nullable;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fabricwise.model.codec.Wire;
-import io.fabricwise.recorder.store.block.Rows;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,7 +16,7 @@ final class OpenRun implements Terms.Sink {
   private static final int EMPTY_BYTES = 512;
   private static final int COLUMN_BYTES = 64;
 
-  private final long firstSeq;
+  private long firstSeq;
   private final Int2ObjectOpenHashMap<LongArrayList> columns = new Int2ObjectOpenHashMap<>();
   private int heapBytes = EMPTY_BYTES;
   private int rows;
@@ -33,13 +34,31 @@ final class OpenRun implements Terms.Sink {
     return heapBytes;
   }
 
-  void addRow(byte[] bytes, int from, int to) {
+  /**
+   * Empties it for the next run, which mostly has the same columns. They live for most of a minute,
+   * so new ones would be copied as they grow, and die in the old generation.
+   */
+  void restartAt(long seq) {
+    firstSeq = seq;
+    rows = 0;
+    columns.values().removeIf(postings -> postings.elements().length > 2 * postings.size() + 16);
+    heapBytes = EMPTY_BYTES;
+    for (LongArrayList postings : columns.values()) {
+      postings.clear();
+      heapBytes += COLUMN_BYTES + Long.BYTES * postings.elements().length;
+    }
+  }
+
+  /** Returns the columns of its key, or null if it changes no state. */
+  @CanIgnoreReturnValue
+  @Nullable KeyColumns addRow(byte[] bytes, int from, int to) {
     Wire.In in = new Wire.In(bytes, from, to - from);
-    if (Rows.op(in).changesState()) {
-      Rows.time(in);
-      addKey(KeyColumns.read(in, bytes), in, bytes);
+    KeyColumns key = KeyColumns.ofRow(in, bytes);
+    if (key != null) {
+      addKey(key, in, bytes);
     }
     rows++;
+    return key;
   }
 
   private void addKey(KeyColumns key, Wire.In in, byte[] bytes) {
@@ -126,7 +145,9 @@ final class OpenRun implements Terms.Sink {
     int[] ids = columns.keySet().toIntArray();
     Arrays.sort(ids);
     for (int id : ids) {
-      writer.addColumn(id, columns.get(id));
+      if (!columns.get(id).isEmpty()) {
+        writer.addColumn(id, columns.get(id));
+      }
     }
   }
 }

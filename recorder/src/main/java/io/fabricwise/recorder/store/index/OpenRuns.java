@@ -33,8 +33,4 @@ public final class OpenRuns {
   void keep(StateIndex index, OpenRun run) {
     runs.put(index, run);
   }
-
-  void drop(StateIndex index) {
-    runs.invalidate(index);
-  }
 }

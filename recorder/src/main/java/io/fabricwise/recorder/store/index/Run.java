@@ -34,7 +34,7 @@ final class Run implements Shelf.Cached {
   record Page(long[] postings) implements Shelf.Cached {
     /** Steps between codes, and then steps between offsets. A step drops its low zero bits. */
     static byte[] encode(long[] postings, int count) {
-      Wire.Out out = new Wire.Out();
+      Wire.Out out = new Wire.Out(4 * count + 16);
       out.unsigned(count);
       long code = 0;
       for (int i = 0; i < count; i++) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 final class SpareArrays {
   private static final int LEAST_BITS = 12;
-  private static final int MOST_BITS = 21;
+  private static final int MOST_BITS = 22;
 
   private final long mostBytes;
   private final List<Deque<byte[]>> bySize =

@@ -10,8 +10,11 @@ import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
+import io.fabricwise.model.packet.TrainView;
+import io.fabricwise.model.packet.Trains;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -29,6 +32,7 @@ public final class Device {
   private final Claims claims;
   private final ClusterClock clock;
   private final CallMeter calls;
+  private final LongAdder offeredPackets;
   private final Losses losses;
   private final long opened;
   private volatile Incarnation current;
@@ -50,6 +54,7 @@ public final class Device {
     this.claims = claims;
     this.clock = shared.clock();
     this.calls = shared.tally().calls;
+    this.offeredPackets = shared.tally().offeredPackets;
     this.losses = shared.losses();
   }
 
@@ -244,14 +249,41 @@ public final class Device {
    */
   public void ended(long sentAt, FlowView flow, Train train) {
     if (train.size() > 0) {
-      long begun = calls.begin();
-      clock.checkPlausible(sentAt);
-      clock.checkPlausible(train.time(0));
-      clock.checkPlausible(train.time(train.size() - 1));
-      admitted().packets.add(sentAt, flow, train);
-      current.counts.ended(sentAt, flow, train.time(0), train.size());
-      calls.end(begun);
+      ended(sentAt, Trains.of(flow, train));
     }
+  }
+
+  /**
+   * The same for several trains, at less cost for each. If one is refused, those before it are
+   * recorded.
+   *
+   * @hidden
+   */
+  public void ended(long sentAt, Trains trains) {
+    long begun = calls.begin();
+    clock.checkPlausible(sentAt);
+    Incarnation now = admitted();
+    now.packets.admit();
+    long packets = 0;
+    // Taking a lock waits for all earlier stores, and each train's go to cold memory.
+    synchronized (now.counts) {
+      synchronized (now.packets) {
+        try {
+          for (int i = 0; i < trains.size(); i++) {
+            FlowView flow = trains.flow(i);
+            TrainView train = trains.train(i);
+            clock.checkPlausible(train.firstTime());
+            clock.checkPlausible(train.lastTime());
+            now.packets.add(sentAt, flow, train);
+            packets += train.size();
+            now.counts.ended(sentAt, flow, train.firstTime(), train.size());
+          }
+        } finally {
+          offeredPackets.add(packets);
+        }
+      }
+    }
+    calls.end(begun);
   }
 
   /** Records rows that are already added up, as history is. The clock must not have passed them. */

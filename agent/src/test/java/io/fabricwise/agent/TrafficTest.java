@@ -19,7 +19,12 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import io.fabricwise.model.packet.Counts;
+import io.fabricwise.model.packet.FlowView;
 import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.model.packet.Train;
+import io.fabricwise.model.packet.TrainView;
+import io.fabricwise.model.packet.Trains;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -116,6 +121,50 @@ class TrafficTest {
     assertThatThrownBy(() -> counters.sent(PAIR, -1)).isInstanceOf(BadInputException.class);
     assertThatThrownBy(() -> counters.transit(Counts.BUCKETS, 1, 1))
         .isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void manyCallsForManyPairsAddUp() {
+    int pairs = 3000;
+    for (int call = 0; call < 20 * pairs; call++) {
+      tor.sent(START, new RackPair(903, call * 7 % pairs), 2);
+    }
+    flushAt(START + 2 * Times.SECOND);
+
+    assertThat(history.read(new Read.Traffic("tor-903", RackPair.ANY, START, START)).items())
+        .hasSize(pairs)
+        .allMatch(row -> row.packets() == 40);
+  }
+
+  @Test
+  void theTrainsBeforeOneThatIsRefusedAreRecordedAndCounted() {
+    List<Train> trains = List.of(train(START, 3), train(START, 2), train(1000 * START, 1));
+    Trains three =
+        new Trains() {
+          @Override
+          public int size() {
+            return trains.size();
+          }
+
+          @Override
+          public FlowView flow(int index) {
+            return Samples.flow(Outcome.DELIVERED);
+          }
+
+          @Override
+          public TrainView train(int index) {
+            return trains.get(index);
+          }
+        };
+
+    assertThatThrownBy(() -> tor.ended(START, three)).isInstanceOf(BadInputException.class);
+    flushAt(START + 2 * Times.SECOND);
+
+    assertThat(Samples.packets(history, "tor-903").items()).hasSize(5);
+    assertThat(Samples.traffic(history, "tor-903").items())
+        .extracting(Counts.PairRow::packets)
+        .containsExactly(5L);
+    assertThat(agent.stats().offeredPackets()).isEqualTo(5);
   }
 
   @Test

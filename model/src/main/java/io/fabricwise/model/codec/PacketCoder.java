@@ -32,21 +32,61 @@ final class PacketCoder {
   private int usualLength = 1500;
   private int nextUsualLength = 66;
 
-  /** {@code step} is how the train's IP id usually grows. */
-  void add(Train train, int step) {
+  /** How a train's IP id usually grows. */
+  static int step(Train train) {
+    return train.size() > 1 && train.ipId(1) == train.ipId(0) ? 0 : 1;
+  }
+
+  void add(Train train) {
     int size = train.size();
-    if (kinds.length < packets + size) {
-      kinds = Arrays.copyOf(kinds, packets + size + packets / 2);
-    }
     for (int first = 0; first < size; first += PACKETS_AT_ONCE) {
       int end = Math.min(size, first + PACKETS_AT_ONCE);
-      int most = openBytes + MOST_OPEN_BYTES * (end - first) + Long.BYTES;
-      if (open.length < most) {
-        open = Arrays.copyOf(open, most + openBytes / 2);
-      }
-      code(train, first, end, step);
+      reserve(size, MOST_OPEN_BYTES * (end - first));
+      code(train, first, end, step(train));
     }
     packets += size;
+  }
+
+  private void reserve(int morePackets, int moreOpenBytes) {
+    if (kinds.length < packets + morePackets) {
+      kinds = Arrays.copyOf(kinds, packets + morePackets + packets / 2);
+    }
+    int most = openBytes + moreOpenBytes + 2 * Long.BYTES;
+    if (open.length < most) {
+      open = Arrays.copyOf(open, most + openBytes / 2);
+    }
+  }
+
+  boolean codesAs(PacketCoder other) {
+    return usualLength == other.usualLength && nextUsualLength == other.nextUsualLength;
+  }
+
+  /** Adds packets that have been coded by one that this {@link #codesAs codes as}. */
+  void copy(PacketCoder source, int firstPacket, int size, long firstBit, long endBit) {
+    reserve(size, (int) ((endBit - firstBit) >>> 3) + 1);
+    System.arraycopy(source.kinds, firstPacket, kinds, packets, size);
+    packets += size;
+    byte[] target = open;
+    int at = openBytes;
+    long word = pending;
+    int bits = pendingBits;
+    for (long bit = firstBit; bit < endBit; bit += Bits.WORD) {
+      int width = (int) Math.min(Bits.WORD, endBit - bit);
+      word |= (Bits.wordAt(source.open, bit) & ((1L << width) - 1)) << bits;
+      bits += width;
+      Bits.setWord(target, at, word);
+      at += bits >>> 3;
+      word >>>= bits & ~7;
+      bits &= 7;
+    }
+    Bits.setWord(target, at, word);
+    openBytes = at;
+    pending = word;
+    pendingBits = bits;
+  }
+
+  long openBits() {
+    return 8L * openBytes + pendingBits;
   }
 
   // Gaps and lengths are random, so this loop does arithmetic where a branch would be mispredicted.

@@ -84,6 +84,41 @@ class BlockCodecTest {
     }
   }
 
+  /** Odd lengths become the writers' usual ones, which the replayed trains were not coded for. */
+  @Property(tries = 100)
+  void aReplayedTrainGivesTheSameBytesAsItsPackets(@ForAll long seed, @ForAll boolean oddLengths) {
+    Random random = new Random(seed);
+    List<Train> trains = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      Train train = new Train();
+      long time = random.nextInt(1000);
+      for (int left = 1 + random.nextInt(1 << random.nextInt(10)); left > 0; left--) {
+        int length = random.nextBoolean() ? (oddLengths ? 900 : 1500) : random.nextInt(9000);
+        train.add(time, length, random.nextInt(4) == 0 ? random.nextInt(65_536) : 1000 - left);
+        time += random.nextInt(1 << random.nextInt(20));
+      }
+      trains.add(train);
+    }
+    CodedTrains.Replay replay = new CodedTrains(trains).new Replay();
+    Flow flow = fill(new PacketBlockWriter(), 1, random).get(0).flow();
+    PacketBlockWriter replayed = new PacketBlockWriter();
+    PacketBlockWriter plain = new PacketBlockWriter();
+
+    for (int block = 0; block < 3; block++) {
+      for (int i = 0; i < 40; i++) {
+        int place = random.nextInt(trains.size());
+        Train original = trains.get(place);
+        Train later = new Train();
+        for (int packet = 0; packet < original.size(); packet++) {
+          later.add(START + original.time(packet), original.length(packet), original.ipId(packet));
+        }
+        plain.add(flow, later);
+        replayed.add(flow, i % 5 == 0 ? later : replay.of(place, START));
+      }
+      assertThat(replayed.seal()).isEqualTo(plain.seal());
+    }
+  }
+
   @Property(tries = 300)
   void countsComeBackAsTheyWentIn(@ForAll long seed) {
     CountsBlock counts = counts(new Random(seed));

@@ -8,19 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class TrainTest {
   @Test
-  void aCopyIsLaterAndLeavesItsOriginalAlone() {
-    Train original = new Train().add(10, 1500, 7).add(25, Train.MAX_LENGTH, 0xFFFF);
+  void packetsKeepTheirWidestFieldsAndTheirOrder() {
+    Train train =
+        new Train().add(1010, 1500, 7).add(1025, Train.MAX_LENGTH, 0xFFFF).add(1025, 66, 0);
 
-    Train copy = new Train().add(1, 1, 1).copy(original, 1000).add(1025, 66, 0);
-
-    assertThat(copy.size()).isEqualTo(3);
-    assertThat(new long[] {copy.time(0), copy.time(1), copy.time(2)})
+    assertThat(train.size()).isEqualTo(3);
+    assertThat(new long[] {train.firstTime(), train.time(1), train.lastTime()})
         .containsExactly(1010, 1025, 1025);
-    assertThat(copy.length(1)).isEqualTo(Train.MAX_LENGTH);
-    assertThat(copy.ipId(1)).isEqualTo(0xFFFF);
-    assertThat(original.size()).isEqualTo(2);
-    assertThat(original.time(1)).isEqualTo(25);
-    assertThatThrownBy(() -> copy.add(1024, 66, 1)).hasMessageContaining("in order");
+    assertThat(train.length(1)).isEqualTo(Train.MAX_LENGTH);
+    assertThat(train.ipId(1)).isEqualTo(0xFFFF);
+    assertThatThrownBy(() -> train.add(1024, 66, 1)).hasMessageContaining("in order");
   }
 
   @Test

@@ -15,10 +15,8 @@ final class Group {
   /** For each member in name order: its record's seq, and its neighbour's port in the low bits. */
   private volatile long[] slots = {};
 
-  /** Where the switch's {@link ClassTable} has a copy of the slots, and in which generation. */
+  /** Where the {@link PlainClasses} have a copy of the slots, or 0. */
   int place;
-
-  int placedIn;
 
   /** Whether the rules have ever found it without members, so that a class may rest on that. */
   boolean seenEmpty;

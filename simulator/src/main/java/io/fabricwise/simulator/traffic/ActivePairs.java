@@ -50,8 +50,20 @@ public final class ActivePairs {
   }
 
   RackPair at(int rank, double seconds) {
-    double phase = (HashCommon.murmurHash3(rank + offset) >>> 11) * 0x1p-53;
-    long turn = (long) Math.floor(seconds * turnsPerSecond + phase);
+    return inTurn(rank, (long) Math.floor(seconds * turnsPerSecond + phase(rank)));
+  }
+
+  /** How much of its turn a rank's pair has had at second 0. */
+  double phase(int rank) {
+    return (HashCommon.murmurHash3(rank + offset) >>> 11) * 0x1p-53;
+  }
+
+  /** The second at which a later turn than 0 begins. Infinite if pairs are never replaced. */
+  double turnBegins(int rank, long turn) {
+    return (turn - phase(rank)) / turnsPerSecond;
+  }
+
+  RackPair inTurn(int rank, long turn) {
     long index = Math.floorMod(rank + turn * turnStep, possible);
     for (int tried = 0; ; tried++) {
       long number = ((index + tried) * stride + offset) % possible;

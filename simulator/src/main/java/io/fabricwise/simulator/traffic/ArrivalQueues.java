@@ -16,6 +16,7 @@ final class ArrivalQueues {
   /** Most numbers of threads divide it. */
   private static final int QUEUES = 24;
 
+  private static final int NEIGHBOURING_RACKS = 8;
   static final int LONG_QUEUE = 32;
 
   /** Senders wait for old intervals to close, which bounds these. */
@@ -24,7 +25,7 @@ final class ArrivalQueues {
 
   /** A bundle's first byte. */
   static int queueOf(int rack) {
-    return rack / RankShare.NEIGHBOURING_RACKS % QUEUES;
+    return rack / NEIGHBOURING_RACKS % QUEUES;
   }
 
   void add(byte[] bundle) {

@@ -1,7 +1,11 @@
 package io.fabricwise.simulator.traffic;
 
+import io.fabricwise.model.codec.CodedTrains;
 import io.fabricwise.model.packet.Train;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -15,16 +19,15 @@ final class TrainTape {
   /** They hold over twice a full block's packets, so a compressor gains nothing by the repeats. */
   static final int TRAINS = 1 << 14;
 
-  /** Up to this many packets a second, drawing each afresh costs a hundredth of a core. */
-  static final double WORTHWHILE_PER_SECOND = 1e6;
-
   /** The place of a train that is not on the tape. */
   static final int NOWHERE = -1;
 
   private static final int SIZES_DRAWN_FOR_EACH = 32;
 
   /** Each lies in the second from time 0. */
-  private final Train[] trains = new Train[TRAINS];
+  private final CodedTrains trains;
+
+  private final double meanPackets;
 
   TrainTape(SplittableRandom random) {
     var shape = new TrainShape(random);
@@ -36,15 +39,21 @@ final class TrainTape {
             .map(i -> drawn[i * SIZES_DRAWN_FOR_EACH + random.nextInt(SIZES_DRAWN_FOR_EACH)])
             .toArray();
     IntArrays.shuffle(sizes, Random.from(random));
-    var train = new Train();
-    for (int i = 0; i < TRAINS; i++) {
-      shape.fill(train, 0, sizes[i], sizes[i]);
-      trains[i] = new Train().copy(train, 0);
+    List<Train> drawnTrains = new ArrayList<>();
+    for (int size : sizes) {
+      var train = new Train();
+      shape.fill(train, 0, size, size);
+      drawnTrains.add(train);
     }
+    trains = new CodedTrains(drawnTrains);
+    meanPackets = Arrays.stream(sizes).average().orElseThrow();
   }
 
-  /** The tape is a loop, so any place will do that is not negative. */
-  Train at(int place) {
-    return trains[place % TRAINS];
+  CodedTrains trains() {
+    return trains;
+  }
+
+  double meanPackets() {
+    return meanPackets;
   }
 }

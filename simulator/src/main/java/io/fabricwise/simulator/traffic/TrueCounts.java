@@ -4,11 +4,11 @@ import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,10 @@ public final class TrueCounts {
   static final class Counter {
     private final long from;
     private final long to;
-    private final Map<Drop, Long> lost = new LinkedHashMap<>();
+
+    /** Most lose nothing, and a run has millions. */
+    private Map<Drop, Long> lost = Map.of();
+
     private long sent;
 
     private Counter(long from, long to) {
@@ -59,6 +62,7 @@ public final class TrueCounts {
         String at = journey.device(hop).name();
         boolean upper = (journey.src() & 128) != 0;
         var drop = new Drop(outcome, at, upper, journey.dst() & 255, journey.header().dstPort());
+        lost = lost.isEmpty() ? new LinkedHashMap<>() : lost;
         lost.merge(drop, packets, Long::sum);
       }
     }
@@ -74,7 +78,7 @@ public final class TrueCounts {
 
   /** One pair's counters. */
   private static final class Series {
-    private final Map<Long, Counter> byStart = new TreeMap<>();
+    private final List<Counter> inOrder = new ArrayList<>();
     private volatile @Nullable Counter latest;
 
     Counter counter(long from, long to) {
@@ -83,13 +87,20 @@ public final class TrueCounts {
     }
 
     private synchronized Counter find(long from, long to) {
-      Counter counter = byStart.computeIfAbsent(from, _ -> new Counter(from, to));
+      int at = inOrder.size();
+      while (at > 0 && inOrder.get(at - 1).from > from) {
+        at--;
+      }
+      if (at == 0 || inOrder.get(at - 1).from < from) {
+        inOrder.add(at++, new Counter(from, to));
+      }
+      Counter counter = inOrder.get(at - 1);
       latest = counter;
       return counter;
     }
 
     synchronized List<Interval> read() {
-      return byStart.values().stream().map(Counter::read).toList();
+      return inOrder.stream().map(Counter::read).toList();
     }
   }
 

@@ -3,13 +3,31 @@ package io.fabricwise.simulator.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.model.Placement;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.model.packet.Train;
+import io.fabricwise.simulator.control.Controllers;
+import io.fabricwise.simulator.dataplane.Agents;
+import io.fabricwise.simulator.dataplane.DataPlane;
+import io.fabricwise.simulator.run.plan.Plan;
+import io.fabricwise.simulator.scenario.Scenario;
+import io.fabricwise.simulator.scenario.ScenarioReader;
 import io.fabricwise.simulator.scenario.Traffic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,25 +36,87 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TrafficShapeTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
+  @Test
+  void theListsByDestinationFollowThePairsAsTheyAreReplaced() {
+    var traffic = new Traffic(1, 1000, 0.9, 0.5, 0, 0, 0, 60, Optional.empty());
+    var pairs = new ActivePairs(traffic, 200, List.of(new RackPair(3, 4)), 1);
+    var lists = new PairsByDestination(pairs, IntStream.range(0, 1000).toArray(), r -> r, 200);
+
+    for (double seconds : new double[] {0, 0.5, 60, 119, 121, 1000}) {
+      lists.replaceThrough(seconds);
+      Map<Integer, RackPair> listed = new TreeMap<>();
+      for (int dst = 0; dst < 200; dst++) {
+        for (long source : lists.sourcesOf(dst)) {
+          var pair = new RackPair(PairsByDestination.rack(source), dst);
+          assertThat(listed.put((int) PairsByDestination.weight(source), pair)).isNull();
+        }
+      }
+      assertThat(listed.values())
+          .containsExactlyElementsOf(
+              IntStream.range(0, 1000).mapToObj(rank -> pairs.at(rank, seconds)).toList());
+    }
+  }
+
   /** With the higher exponent, the busiest pair alone is more than a thread's part. */
   @ParameterizedTest
   @ValueSource(doubles = {0.9, 1.3})
-  void theThreadsSharesAddUpToTheWholeAndKeepEachRanksWeight(double zipf) {
-    var traffic = new Traffic(1, 1000, zipf, 0.1, 0, 0, 0, 60, Optional.empty());
-    List<RankShare> shares =
-        RankShare.deal(new ActivePairs(traffic, 200, List.of(), 1), 200, _ -> true, zipf, 4);
-    var random = new SplittableRandom(1);
-    double[] seen = new double[1000];
-    for (RankShare share : shares) {
-      assertThat(share.ofAllPackets()).isBetween(0.24, 0.26);
-      for (int i = 0; i < 2_000_000; i++) {
-        seen[share.nextRank(random)] += share.ofAllPackets() / 2_000_000;
+  void threadsThatSweepTogetherKeepEachRanksWeightAndLoseNoPacket(double zipf) throws Exception {
+    int seconds = 10;
+    double perSecond = 2e7;
+    Scenario scenario =
+        ScenarioReader.parse(
+            "heavy",
+            """
+            duration_s: %s
+            fabric: {pod_groups: [{pods: 10, tors_per_pod: 20, planes: [0, 1]}], spines_per_plane: 2}
+            traffic: {packets_per_s: %.0f, active_pairs: 1000, zipf: %s, pairs_replaced_per_min: 0}
+            """
+                .formatted(seconds, perSecond, zipf));
+    Map<RackPair, Long> sent = new HashMap<>();
+    Map<RackPair, Long> delivered = new HashMap<>();
+    long start = Times.parse("2026-06-01T12:00:00Z");
+    Agent agent =
+        Agent.start(
+            Sink.ofCounts(
+                row ->
+                    (row.outcome() == null ? sent : delivered)
+                        .merge(row.pair(), row.packets(), Long::sum)),
+            Placement.evenlyOver(List.of("sink")),
+            new AgentOptions().startAt(start));
+    Plan plan = Plan.of(scenario);
+    try (var agents = new Agents(List.of(agent));
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      var network = new DataPlane(plan.fabric(), agents, _ -> false);
+      new Controllers(scenario, plan.fabric(), network).load();
+      List<Callable<Sender>> sending = new ArrayList<>();
+      for (Sender sender :
+          new TrafficSource(scenario, network, plan.activePairs(), Map.of(), 4).senders()) {
+        sending.add(
+            () -> {
+              while (sender.send(seconds, start) > 0) {
+                // Each call takes one turn.
+              }
+              sender.finish();
+              return sender;
+            });
       }
+      for (Future<Sender> done : threads.invokeAll(sending)) {
+        assertThat(done.get().offered()).isNotNegative();
+      }
+      assertThat(agent.flush(Duration.ofMinutes(5))).isTrue();
     }
 
+    assertThat(delivered).isEqualTo(sent).hasSize(1000);
+    double all = sent.values().stream().mapToLong(Long::longValue).sum();
+    assertThat(all / seconds / perSecond).isCloseTo(1, within(0.01));
     var shareOfRank = Zipf.shares(1000, zipf);
     for (int rank = 0; rank < 1000; rank++) {
-      assertThat(seen[rank] / shareOfRank.applyAsDouble(rank)).isBetween(0.6, 1.4);
+      double expected = all * shareOfRank.applyAsDouble(rank);
+      // Trains' sizes have a long tail, so this is five or six deviations of their sum.
+      double leeway = 20 / Math.sqrt(expected / TrainShape.MEAN_PACKETS);
+      assertThat(sent.get(plan.activePairs().at(rank, 0)) / expected)
+          .as("rank %s", rank)
+          .isCloseTo(1, within(leeway));
     }
   }
 
@@ -45,7 +125,6 @@ class TrafficShapeTest {
   void packetsHaveTheStatedShape(boolean replayed) {
     var shape = new TrainShape(random);
     TrainTape tape = replayed ? new TrainTape(random) : null;
-    var train = new Train();
     int flows = 100_000;
     double packets = 0;
     double full = 0;
@@ -53,7 +132,8 @@ class TrafficShapeTest {
     double shortGaps = 0;
     double jumps = 0;
     for (int flow = 0; flow < flows; flow++) {
-      int size = tape == null ? shape.packets() : train.copy(tape.at(flow), 0).size();
+      Train train = tape == null ? new Train() : tape.trains().original(flow % TrainTape.TRAINS);
+      int size = tape == null ? shape.packets() : train.size();
       if (tape == null) {
         shape.fill(train, 0, size, size);
       }

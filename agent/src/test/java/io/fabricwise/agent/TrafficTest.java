@@ -138,7 +138,7 @@ class TrafficTest {
 
   @Test
   void theTrainsBeforeOneThatIsRefusedAreRecordedAndCounted() {
-    List<Train> trains = List.of(train(START, 3), train(START, 2), train(1000 * START, 1));
+    List<Train> trains = List.of(train(START, 3), train(START, 2), train(0, 1));
     Trains three =
         new Trains() {
           @Override

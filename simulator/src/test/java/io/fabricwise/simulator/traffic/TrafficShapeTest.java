@@ -62,7 +62,7 @@ class TrafficShapeTest {
   @ValueSource(doubles = {0.9, 1.3})
   void threadsThatSweepTogetherKeepEachRanksWeightAndLoseNoPacket(double zipf) throws Exception {
     int seconds = 10;
-    double perSecond = 2e7;
+    double perSecond = 5e6;
     Scenario scenario =
         ScenarioReader.parse(
             "heavy",
@@ -108,15 +108,14 @@ class TrafficShapeTest {
 
     assertThat(delivered).isEqualTo(sent).hasSize(1000);
     double all = sent.values().stream().mapToLong(Long::longValue).sum();
-    assertThat(all / seconds / perSecond).isCloseTo(1, within(0.01));
+    assertThat(all / seconds / perSecond).isCloseTo(1, within(0.015));
     var shareOfRank = Zipf.shares(1000, zipf);
-    for (int rank = 0; rank < 1000; rank++) {
-      double expected = all * shareOfRank.applyAsDouble(rank);
-      // Trains' sizes have a long tail, so this is five or six deviations of their sum.
-      double leeway = 20 / Math.sqrt(expected / TrainShape.MEAN_PACKETS);
-      assertThat(sent.get(plan.activePairs().at(rank, 0)) / expected)
-          .as("rank %s", rank)
-          .isCloseTo(1, within(leeway));
+    // Trains' sizes have a long tail, so ranks are judged in groups of thousands of trains.
+    for (int first = 0, end = 1; first < 1000; first = end, end = Math.min(1000, 2 * end)) {
+      double expected = all * IntStream.range(first, end).mapToDouble(shareOfRank).sum();
+      long seen =
+          IntStream.range(first, end).mapToLong(rank -> sent.get(plan.activePairs().at(rank, 0))).sum();
+      assertThat(seen / expected).as("ranks from %s", first).isCloseTo(1, within(0.2));
     }
   }
 

@@ -1,0 +1,51 @@
+# A simulator in six cores
+
+## The problem
+
+At oncall.yaml's full load the simulator took 11 of the machine's 32 cores, and the main job did not fit beside it. The aim was 6, with the askers and the collector.
+[Three earlier attempts](an-on-time-simulator.md) had found the profile flat, and tuned it in place. It is flat because nearly every step waits for memory, so this attempt changed the order of the work and the layout of the data.
+
+Figures are single runs of `DiscardedLoad` (no recorders, no TLS), with the busy phase moved to second 2, on 12 cores of a 32-core EPYC virtual machine whose other cores were overloaded.
+One build's speed varied by 15%. The parts are from one CPU profile of 15 s each.
+
+## Traffic: 4.5 cores to 2.3
+
+| Part | Before | After | Change |
+|---|--:|--:|---|
+| Coding packets | 0.44 | 0.13 | The tape holds its trains coded, and a block copies the bits. The bytes are the same |
+| Looking up hops | 0.58 | 0.22 | Classes lie in a row for each destination, not in an array for each switch. A member and its link are one word, in one array for all switches |
+| Drawing pairs | 0.22 | 0.18 | Pairs are listed by destination and swept, so nothing is sorted or handed between threads. Flows come in the order of their sources too |
+| Counting what ended | 0.20 | 0.09 | Rows go to a log, and are summed once, in a table that stays warm. A switch's trains are one call, under one lock |
+| Counting transit and what was sent | 0.36 | 0.15 | Three busy threads have three sets of counters, where sixteen had sixteen |
+| The truth's counts, and copying trains | 0.24 | 0.02 | Nothing is copied, and a pair's seconds are a list |
+| Renewing templates | 0.48 | 0.29 | A suspended class holds its route's seq, so the tables are not read. The agent's index of templates takes one read |
+| Staging hops and sealing blocks | 0.84 | 0.70 | None, but fewer threads |
+| The sealer's counts | 0.20 | 0.12 | No object for a row |
+
+The changes were built together, so a row's gain is its share of the profile, not a run of its own.
+
+**Any thread may take the next eight racks.** Before, each thread had fixed destinations, so it needed room to spare, and one that lost its core fell behind alone. Now one thread is always busy, and each further one joins 15 ms later.
+
+Traffic of up to a million packets a second is drawn as before, number for number, so no small scenario changes.
+
+### Not built
+
+- **Replaying whole blocks.** 67,000 templates and 8,000 next hops change each second, so the hops would have to be coded again anyway. A cycle short enough to keep in memory would also repeat its pairs.
+- **A round of a second, not a tenth.** Each block could then be built warm and sealed at once. But a rack's flows would meet the tables only once a second, and blocks would span half the time.
+- **Writing a template together with its route.** Nearly every retagged route gets one within seconds. The two would then share a batch, and the recorders would get a third fewer batches.
+
+## What the recorders get
+
+The census of 07b56974 and of the sweep, at full size and full load, over 25 s:
+
+| A second | Old | New |
+|---|--:|--:|
+| State records; their bytes, millions | 512,138; 75.55 | 512,825; 75.65 |
+| Templates among them | 67,143 | 67,942 |
+| State batches | 191,032 | 197,240 |
+| Packets sent; their bytes, millions | 40.14; 99.5 | 40.16; 99.1 |
+| Packet blocks | 5,076 | 5,147 |
+| Packets dropped; witnesses | 54,260; 833 | 55,252; 824 |
+| Rows of pairs' counts; bytes of counts, millions | 943,049; 3.500 | 944,498; 3.504 |
+| Distinct pairs in the 25 s; share of the busiest 1 and 1,000 | 1,034,993; 3.29 and 34.63% | 1,035,055; 3.29 and 34.59% |
+| Distinct paths and templates in a block, for 1,000 packets | 34.5; 46.6 | 34.3; 46.5 |

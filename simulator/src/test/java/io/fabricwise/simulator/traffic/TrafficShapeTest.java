@@ -114,7 +114,9 @@ class TrafficShapeTest {
     for (int first = 0, end = 1; first < 1000; first = end, end = Math.min(1000, 2 * end)) {
       double expected = all * IntStream.range(first, end).mapToDouble(shareOfRank).sum();
       long seen =
-          IntStream.range(first, end).mapToLong(rank -> sent.get(plan.activePairs().at(rank, 0))).sum();
+          IntStream.range(first, end)
+              .mapToLong(rank -> sent.get(plan.activePairs().at(rank, 0)))
+              .sum();
       assertThat(seen / expected).as("ranks from %s", first).isCloseTo(1, within(0.2));
     }
   }

@@ -126,6 +126,19 @@ public final class Device {
     return change(time, Op.UNDERIVE, tuple, rule, causes, null);
   }
 
+  /**
+   * As {@link #derive} or {@link #underive}.
+   *
+   * @hidden
+   */
+  public RecordId record(PreparedChange change) {
+    long begun = calls.begin();
+    losses.subscribe();
+    RecordId id = current.state.change(change);
+    calls.end(begun);
+    return id;
+  }
+
   private RecordId change(
       Op op, Tuple tuple, String rule, List<? extends Cause> causes, @Nullable Source source) {
     return change(StateWriter.NOW, op, tuple, rule, causes, source);

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TrafficTest {
@@ -68,6 +69,28 @@ class TrafficTest {
         .containsExactly(route);
     assertThatThrownBy(() -> tor.template(FORWARDED, List.of(new RecordId("tor-1", 1, 1))))
         .isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void aPreparedChangeIsRecordedAsADerivationIsAndDatedWhenItIsRecorded() {
+    List<RecordId> causes = List.of(tor.insert(entry(9, 9), null));
+    List<PreparedChange> prepared =
+        Stream.of(true, true, false)
+            .map(adds -> new PreparedChange(adds, entry(1, 1), "rule", causes))
+            .toList();
+    flushAt(START + Times.SECOND);
+    agent.advanceTo(START + 2 * Times.SECOND);
+
+    prepared.forEach(tor::record);
+    tor.derive(entry(1, 1), "rule", causes);
+    tor.derive(entry(1, 1), "rule", causes);
+    tor.underive(entry(1, 1), "rule", causes);
+    flushAt(START + 3 * Times.SECOND);
+
+    assertThat(history.export("tor-903").subList(1, 4))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("id")
+        .isEqualTo(history.export("tor-903").subList(4, 7));
+    assertThatThrownBy(() -> tor.record(prepared.get(1))).hasMessageContaining("once");
   }
 
   @Test

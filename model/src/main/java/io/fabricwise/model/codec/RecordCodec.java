@@ -121,6 +121,11 @@ public final class RecordCodec {
         entry[1], entry[2], entry[3], entry[4], entry[5], entry[6], entry[7], entry[8]);
   }
 
+  /** Changes the time of a valid record. */
+  public static void setTime(byte[] entry, long time) {
+    Bits.setWord(entry, 1, Long.reverseBytes(time));
+  }
+
   private static Op op(Wire.In in) {
     long ordinal = in.unsigned();
     require(ordinal >= 0 && ordinal < OPS.length, "malformed entry: unknown op");

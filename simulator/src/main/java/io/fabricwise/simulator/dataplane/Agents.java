@@ -2,8 +2,14 @@ package io.fabricwise.simulator.dataplane;
 
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentStats;
+import io.fabricwise.simulator.hosts.Hosts;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -11,6 +17,11 @@ import java.util.function.ToLongFunction;
  * first serves the controllers, and the switches are dealt among them all.
  */
 public record Agents(List<Agent> all) implements AutoCloseable {
+  /** So many take their turns on the caller's thread. */
+  private static final int FEW = 32;
+
+  private static final int AT_ONCE = 64;
+
   public Agent controllers() {
     return all.getFirst();
   }
@@ -36,11 +47,28 @@ public record Agents(List<Agent> all) implements AutoCloseable {
 
   /** Returns whether all that was recorded so far is acknowledged. */
   public boolean flush(Duration limit) {
-    boolean flushed = true;
-    for (Agent agent : all) {
-      flushed &= agent.flush(limit);
+    var flushed = new AtomicBoolean(true);
+    each(
+        agent -> {
+          if (!agent.flush(limit)) {
+            flushed.set(false);
+          }
+        });
+    return flushed.get();
+  }
+
+  /** For work that waits for the cluster. Many agents do it side by side. */
+  public void each(Consumer<Agent> work) {
+    if (all.size() <= FEW) {
+      all.forEach(work);
+      return;
     }
-    return flushed;
+    try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {
+      all.stream()
+          .map(agent -> CompletableFuture.runAsync(() -> work.accept(agent), threads))
+          .toList()
+          .forEach(Hosts::await);
+    }
   }
 
   /** One of the agents' totals, over them all. */

@@ -2,6 +2,7 @@ package io.fabricwise.simulator.dataplane;
 
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
+import io.fabricwise.agent.PreparedChange;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
@@ -35,6 +36,7 @@ public final class Reporter implements DeviceLog {
 
   private volatile Device device;
   private volatile @Nullable Written latest;
+  private long changes;
 
   /** A record as the device wrote it, to compare with what the recorders give back. */
   public record Written(RecordId id, Tuple tuple) {}
@@ -85,12 +87,25 @@ public final class Reporter implements DeviceLog {
     return write(tuple, false, to -> to.underive(tuple, rule, causes));
   }
 
+  /** Records what the device says of itself, which does not count among its changes. */
+  synchronized void state(Tuple statement) {
+    insert(statement, Source.CLOCK);
+    changes--;
+  }
+
+  synchronized RecordId record(PreparedChange change) {
+    if (origins != null) {
+      return change.adds()
+          ? derive(change.tuple(), change.rule(), change.causes())
+          : underive(change.tuple(), change.rule(), change.causes());
+    }
+    observeControllers();
+    return written(device.record(change), change.tuple());
+  }
+
   private synchronized RecordId write(
       Tuple tuple, boolean adds, Function<Device, RecordId> record) {
-    if (agent != controllers) {
-      // A controller's message carries its time, which keeps a cause no later than its effect.
-      agent.observe(controllers.lastStamp());
-    }
+    observeControllers();
     RecordId id = record.apply(device);
     if (origins != null) {
       origins.remove(tuple.key());
@@ -98,8 +113,25 @@ public final class Reporter implements DeviceLog {
         origins.put(tuple.key(), new Origin(tuple, record));
       }
     }
+    return written(id, tuple);
+  }
+
+  /** A controller's message carries its time, which keeps a cause no later than its effect. */
+  private void observeControllers() {
+    if (agent != controllers) {
+      agent.observe(controllers.lastStamp());
+    }
+  }
+
+  private RecordId written(RecordId id, Tuple tuple) {
     latest = new Written(id, tuple);
+    changes++;
     return id;
+  }
+
+  /** How many it has recorded. Another thread may see an older number. */
+  long changes() {
+    return changes;
   }
 
   synchronized void silence(Silence why, boolean holds) {

@@ -89,6 +89,15 @@ final class Tide {
     return now - MOST_OPEN < openFrom;
   }
 
+  /**
+   * A train is counted for the second of its sending, but meets the tables that it finds. So the
+   * tables stand still while one may be under way for longer than a real packet is, or its drop
+   * could be counted for a second before the cause.
+   */
+  boolean allowsChanges(long now) {
+    return now - Counts.INTERVAL_MICROS - Counts.GRACE_MICROS < openFrom;
+  }
+
   /** No train will be counted any more. */
   void end() {
     openFrom = Long.MAX_VALUE;

@@ -40,6 +40,18 @@ final class SwitchWriter {
     }
   }
 
+  /** Null unless the change is one that only its switch need hear of. */
+  @Nullable StagedChange stage(TableChange change) {
+    return remembered.get(change.device()) != null || change.is(Relations.TABLE_FULL)
+        ? null
+        : network.tables(change.device()).stage(change);
+  }
+
+  /** Whether a change that was staged must be {@linkplain #write written} all the same. */
+  boolean hasFullTables() {
+    return !full.isEmpty();
+  }
+
   /** Starts or stops rejecting routes, for a change of {@code table_full}. */
   private void setFull(int device, boolean isFull, RecordId id) {
     if (isFull) {

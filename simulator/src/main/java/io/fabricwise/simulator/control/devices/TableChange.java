@@ -4,7 +4,6 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.simulator.hosts.Codec;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -35,13 +34,6 @@ public record TableChange(
   TableChange after(RecordId trigger) {
     List<RecordId> all = Stream.concat(Stream.of(trigger), causes.stream()).distinct().toList();
     return new TableChange(app, rule, device, tuple, all, install);
-  }
-
-  /** Once its causes have ids. Views of them would be cold by the time that a switch reads them. */
-  TableChange asSent() {
-    RecordId[] ids = new RecordId[causes.size()];
-    Arrays.setAll(ids, causes::get);
-    return new TableChange(app, rule, device, tuple, Arrays.asList(ids), install);
   }
 
   /** A place in a switch's tables. */

@@ -193,11 +193,10 @@ public final class Workers {
     switches.flush();
   }
 
-  /** Has this share's workers and switches do what is due, sharing the work with other callers. */
-  public void deliver(double seconds) {
+  /** Has this share's workers do what is due, sharing the work with other callers. */
+  public void sendSome(double seconds) {
     clock.accumulate(seconds);
     own.values().forEach(worker -> worker.actOnSome(seconds));
-    switches.applySome(seconds);
   }
 
   private <Q, R> List<R> call(Call<Q, R> call, List<Q> requests, ToIntFunction<Q> workerOf) {

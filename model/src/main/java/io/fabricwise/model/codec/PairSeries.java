@@ -1,8 +1,8 @@
 package io.fabricwise.model.codec;
 
-import com.google.common.primitives.Bytes;
 import static io.fabricwise.model.Checks.require;
 
+import com.google.common.primitives.Bytes;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.RackPair;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,9 +1,9 @@
 package io.fabricwise.recorder.store.index;
 
-import io.fabricwise.recorder.store.block.Rows;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Shape;
 import io.fabricwise.model.codec.Wire;
+import io.fabricwise.recorder.store.block.Rows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

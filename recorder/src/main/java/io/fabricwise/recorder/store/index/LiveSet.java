@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.store.index;
 
-
-import org.roaringbitmap.longlong.LongIterator;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Compression;
 import io.fabricwise.recorder.store.shelf.Key;
@@ -11,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.longlong.LongIterator;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**

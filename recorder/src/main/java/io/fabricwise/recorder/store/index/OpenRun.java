@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.store.index;
 
-import org.jspecify.annotations.Nullable;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.fabricwise.model.codec.Wire;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The postings of a stream's newest rows, in memory and not yet sorted. Not thread-safe. */
 final class OpenRun implements Terms.Sink {

@@ -16,5 +16,5 @@ One that is catching up comes last, but a hedged read reaches it, and it answers
 
 **After it,** two runs had no such answer from a node that heard its cluster. `LateGapTest` holds the rule.
 
-**Still open, as W3701.** A node that hears none of a device's other replicas answers from its own copy: 42 of 150 answers with the header `fabricwise-cut-off` were complete.
+**What remained, until [W3701](W3701-cut-off-node-hid-a-late-gap.md) replaced this rule.** A node that hears none of a device's other replicas answers from its own copy: 42 of 150 answers with the header `fabricwise-cut-off` were complete.
 Calling the device `unreachable` would end that, and also every answer about the past from the last node that is up. A node that has yet to notice that it is behind is believed too.

@@ -31,15 +31,22 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** W3700. The asked node has a mark past the window, and missed a gap that was stated over it. */
+/**
+ * W3700, W3701. The asked node has a mark past the window, and missed a gap that was stated over
+ * it.
+ */
 class LateGapTest {
   private static final String TOR = "tor-17";
   private static final long ASKED_ABOUT = 50 * SECOND;
   private static final long NOW = 100 * SECOND;
 
-  private final Streams unchecked = new FakeStreams(List.of("asked", "peer"), () -> NOW, Set.of());
+  private static final List<NodeStatus> CAUGHT_UP =
+      List.of(new NodeStatus("asked", true, true), new NodeStatus("peer", true, true));
+
+  private long now = NOW;
+  private final Streams unchecked =
+      new FakeStreams(List.of("asked", "other", "peer"), () -> now, Set.of());
   private Store behind;
   private Store whole;
 
@@ -90,19 +97,48 @@ class LateGapTest {
   }
 
   @Test
-  @ExpectedToFail(value = "W3701", withExceptions = AssertionError.class)
   void norIsOneThatIsCutOff() {
     assertThat(unknown(Replica.GONE, false)).isPresent();
   }
 
+  @Test
+  void oneThatTakesItselfForCaughtUpIsComparedWithoutACheck() {
+    assertThat(unknown(replicaOf(whole), CAUGHT_UP, false)).contains(Reason.GAP);
+  }
+
+  @Test
+  void alsoIfTheGapCameWithNoNewMark() {
+    confirm(behind.streamsOf(TOR).getFirst(), new Mark(0, NOW));
+    now = NOW + 10 * SECOND;
+    List<NodeStatus> three =
+        List.of(CAUGHT_UP.getFirst(), new NodeStatus("other", true, true), CAUGHT_UP.getLast());
+
+    // The other node, which lacks it too, replies last.
+    assertThat(unknown(replicaOf(whole), three, false)).contains(Reason.GAP);
+  }
+
+  @Test
+  void whileEveryNodeIsLevelOneReplicaWillDo() {
+    assertThat(unknown(Replica.GONE, CAUGHT_UP, true)).isEmpty();
+  }
+
   private Optional<Reason> unknown(Replica peer, boolean peerIsUp) {
-    List<NodeStatus> nodes =
-        List.of(new NodeStatus("asked", true, false), new NodeStatus("peer", peerIsUp, true));
+    return unknown(
+        peer,
+        List.of(new NodeStatus("asked", true, false), new NodeStatus("peer", peerIsUp, true)),
+        false);
+  }
+
+  private Optional<Reason> unknown(Replica peer, List<NodeStatus> nodes, boolean level) {
     Streams streams =
         Reflection.newProxy(
             Streams.class,
             (_, method, arguments) ->
-                method.getName().equals("nodes") ? nodes : method.invoke(unchecked, arguments));
+                switch (method.getName()) {
+                  case "nodes" -> nodes;
+                  case "isEveryNodeLevel" -> level;
+                  default -> method.invoke(unchecked, arguments);
+                });
     return new ClusterHistory(streams, name -> name.equals("peer") ? peer : replicaOf(behind))
         .read(ClusterHistory.coverageOf(TOR, ASKED_ABOUT))
         .coverage()

@@ -68,5 +68,5 @@ All were found by reading, and then shown by tests.
 
 **Cost.** After an ordinary move the further entries are those of a fraction of a second. A node that returns after its shards were replaced reads all changes since it left, once, 256 KiB at a time. That was not timed.
 
-**Still left.** A drained node takes a longer stream on trust if the holder has swept some of the further entries, unless the device is noted as split. It does the same for counts and packets, of which the further ones are too many to read.
-One whose version is the longer keeps it, and logs an error, but reports no split until the holders have caught up with its length.
+**Still left.** Two cases were taken on trust, until [L4701](L4701-drained-node-deleted-on-trust.md).
+A drained node whose version is the longer keeps it, and logs an error, but reports no split until the holders have caught up with its length.

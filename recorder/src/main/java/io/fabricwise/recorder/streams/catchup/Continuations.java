@@ -37,8 +37,11 @@ final class Continuations {
     UNKNOWN
   }
 
-  /** This node's hash, carried through the peer's entries up to a length. */
-  private record Position(String peer, long length, long hash) {}
+  /**
+   * This node's hash, carried through the peer's entries up to a length. The goal stays where it
+   * was at first, or a busy stream might never be caught up with.
+   */
+  private record Position(String peer, long length, long hash, Head goal) {}
 
   private final Host host;
   private final BiConsumer<StreamId, Verdict> onVerdict;
@@ -53,9 +56,9 @@ final class Continuations {
   }
 
   /** There is no verdict if the peer does not answer, or cannot read the entries. */
-  void compare(String peer, StreamLog own) {
+  void compare(String peer, Head theirs, StreamLog own) {
     long length = own.confirmed().length();
-    open.putIfAbsent(own.id(), new Position(peer, length, own.hashAt(length)));
+    open.putIfAbsent(own.id(), new Position(peer, length, own.hashAt(length), theirs));
   }
 
   void clear() {
@@ -112,21 +115,22 @@ final class Continuations {
   }
 
   private void advance(StreamId id, Position from, Copy copy) {
-    if (copy.hasHashAfterExpired() || copy.getEntriesList().stream().anyMatch(Stub::is)) {
+    long lacking = from.goal().getConfirmedLength() - from.length();
+    List<ByteString> entries = copy.getEntriesList().stream().limit(lacking).toList();
+    if (copy.hasHashAfterExpired() || entries.stream().anyMatch(Stub::is)) {
       onVerdict.accept(id, Verdict.UNKNOWN);
       return;
-    } else if (copy.getFirstSeq() != from.length() + 1 || copy.getEntriesCount() == 0) {
+    } else if (copy.getFirstSeq() != from.length() + 1 || entries.isEmpty()) {
       return;
     }
     long hash = from.hash();
-    for (ByteString entry : copy.getEntriesList()) {
+    for (ByteString entry : entries) {
       hash = StreamHash.next(hash, entry);
     }
-    long length = from.length() + copy.getEntriesCount();
-    if (length < copy.getHead().getConfirmedLength()) {
-      open.put(id, new Position(from.peer(), length, hash));
-    } else if (length == copy.getHead().getConfirmedLength()) {
-      boolean same = hash == copy.getHead().getConfirmedHash();
+    if (entries.size() < lacking) {
+      open.put(id, new Position(from.peer(), from.length() + entries.size(), hash, from.goal()));
+    } else {
+      boolean same = hash == from.goal().getConfirmedHash();
       onVerdict.accept(id, same ? Verdict.CONTINUES : Verdict.DIFFERS);
     }
   }

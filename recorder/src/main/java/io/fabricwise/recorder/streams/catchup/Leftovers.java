@@ -41,9 +41,9 @@ import org.slf4j.LoggerFactory;
  * device goes only once each node that the map names for it has shown at least what is here. So a
  * wrong map costs an error, and the records are there when it has been put right.
  *
- * <p>A longer stream of changes may be {@linkplain Splits another version}, so one of those nodes
- * must also have been {@linkplain Continuations seen to continue} what is here. A device that has
- * been split is noted on the disk, and is reported as split until then.
+ * <p>A longer stream may be {@linkplain Splits another version}, so one of those nodes must also
+ * have been {@linkplain Continuations seen to continue} what is here. A device that has been split
+ * is noted on the disk, and is reported as split until then.
  */
 public final class Leftovers {
   private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
@@ -56,6 +56,9 @@ public final class Leftovers {
 
     /** The streams of which some node has all that is here, and no other version. */
     final Set<StreamId> continued = new HashSet<>();
+
+    /** Those whose further changes have been swept, so that no comparison is possible. */
+    final Set<StreamId> undecided = new HashSet<>();
 
     final long surveyId;
     final long since;
@@ -215,7 +218,7 @@ public final class Leftovers {
   private void compareContent(Leftover shard, String peer, Head theirs, StreamLog own) {
     StreamId id = own.id();
     List<String> nodes = host.replicasOf(id.device());
-    if (shard.continued.contains(id)) {
+    if (shard.continued.contains(id) || shard.undecided.contains(id)) {
       return;
     } else if (splits.differs(own, theirs)) {
       onVerdict(id, Verdict.DIFFERS);
@@ -223,12 +226,10 @@ public final class Leftovers {
       return;
     } else if (theirs.getConfirmedLength() == own.confirmed().length()
         || own.confirmed().length() == 0
-        // To read all further packets would cost as much as to move them.
-        || (id.kind() != StreamKind.STATE
-            && !(wereSplit.contains(id.device()) && splits.isComparable(id)))) {
+        || !splits.isComparable(id)) {
       shard.continued.add(id);
     } else if (peer.equals(nodes.get(shard.surveys % nodes.size()))) {
-      continuations.compare(peer, own);
+      continuations.compare(peer, theirs, own);
     }
   }
 
@@ -248,7 +249,15 @@ public final class Leftovers {
             id);
         save(new TreeSet<>(Sets.union(wereSplit, Set.of(id.device()))));
       }
-    } else if (verdict == Verdict.CONTINUES || !wasSplit || id.kind() != StreamKind.STATE) {
+    } else if (verdict == Verdict.UNKNOWN && id.kind() == StreamKind.STATE) {
+      if (shard.undecided.isEmpty()) {
+        LOG.warn(
+            "{}: too much has been swept since it left this node to compare the copies. Keeping this one, and any like it in its shard. See \"Split histories\" in docs/replication.md",
+            id);
+      }
+      shard.undecided.add(id);
+    } else {
+      // Counts and packets go oldest first, so if further ones have expired, so have all here.
       shard.continued.add(id);
       shard.askAt = Math.min(shard.askAt, host.now() + FIRST_WAIT);
     }

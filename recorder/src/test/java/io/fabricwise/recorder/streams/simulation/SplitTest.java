@@ -7,11 +7,13 @@ import static io.fabricwise.recorder.streams.simulation.Batches.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.Op;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
 import io.fabricwise.recorder.streams.replica.WireForms;
 import io.fabricwise.wire.Kind;
+import io.fabricwise.wire.peer.PeerMessage;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
@@ -218,6 +220,54 @@ class SplitTest extends Story {
   @ParameterizedTest
   @CsvSource({"KIND_COUNTS, 1", "KIND_COUNTS, 3", "KIND_PACKETS, 1", "KIND_PACKETS, 3"})
   void countsAndPacketsAreComparedToo(Kind kind, int blocksOnTheOthers) {
+    divergeInBlocks(kind, blocksOnTheOthers);
+
+    b.start();
+    time.runFor(10 * SECOND);
+
+    assertThat(cluster.machines).allMatch(this::knows);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KIND_COUNTS", "KIND_PACKETS"})
+  void alsoByANodeThatIsDrainedWhileItIsAway(Kind kind) {
+    divergeInBlocks(kind, 3);
+    drainWhileAway(b);
+
+    b.start();
+    time.runFor(MINUTE);
+
+    assertThat(b.disk.logs).containsKey(new StreamId(DEVICE, 1, WireForms.kind(kind)));
+    assertThat(cluster.machines).allMatch(this::knows);
+  }
+
+  @Test
+  void aDrainedNodeKeepsChangesThatASweepHasMadeImpossibleToCompare() {
+    divergeWhileBIsAway(2, 2, false, 2);
+    goOnTo(5);
+    drainWhileAway(b);
+    // The fake store does not sweep changes.
+    ByteString stub = ByteString.copyFrom(new byte[] {(byte) Op.EXPIRED.ordinal()});
+    cluster.network.filter =
+        (_, to, message) -> {
+          if (!to.equals(b.name) || !message.hasCopies()) {
+            return message;
+          }
+          PeerMessage.Builder swept = message.toBuilder();
+          swept.getCopiesBuilder().getCopiesBuilderList().stream()
+              .filter(copy -> copy.getEntriesCount() > 0)
+              .forEach(copy -> copy.setEntries(0, stub));
+          return swept.build();
+        };
+
+    b.start();
+    time.runFor(MINUTE);
+
+    assertThat(shown(b)).containsExactly(entry(1), entry(2));
+    assertThat(cluster.machines).as("it may be no split").noneMatch(this::knows);
+  }
+
+  private void divergeInBlocks(Kind kind, int blocksOnTheOthers) {
     LongFunction<ByteString> block =
         second ->
             kind == Kind.KIND_COUNTS
@@ -242,11 +292,6 @@ class SplitTest extends Story {
     }
     time.runFor(SECOND);
     cluster.checkers.forgetWhatWasTold();
-
-    b.start();
-    time.runFor(10 * SECOND);
-
-    assertThat(cluster.machines).allMatch(this::knows);
   }
 
   @Test

@@ -23,6 +23,8 @@ ID = r"\b[CKLNSTW]\d+\b"
 RELEASES = ["285e041", "8018822", "1c5b57d"]
 # No fix is possible for these. The manual states what is assumed, and their tests stay.
 ASSUMED = {"K5", "K9", "K12", "K20", "W1518"}
+# These answers are true, and docs/limits.md says what they leave out. Their tests stay too.
+LIMITS = {"K4", "K13", "K14"}
 EXPECTED = "fails, as expected"
 OUTCOMES = {0: "PASSES", 1: EXPECTED}
 
@@ -41,7 +43,7 @@ def mismatches() -> set[str]:
         tested.update(re.findall(rf'@ExpectedToFail\(\s*value = "({ID})', source.read_text()))
     for source in CHECKOUT.glob("page/src/test/ts/*.ts"):
         tested.update(re.findall(rf'test\.fail\(\s*(?:true, )?"({ID})', source.read_text()))
-    return tested.symmetric_difference([*listed, *ASSUMED])
+    return tested.symmetric_difference([*listed, *ASSUMED, *LIMITS])
 
 
 def output_of(command: str) -> str:

@@ -29,3 +29,6 @@ Not built: always setting the older apart, with a new field for the causes of ea
 `OutagesTest.aBlackholeBehindAnOldDenyIsTotalWithIt` asserts the later window's, and `MixedFiltersTest.aNewPermitAndABlackholeHideNoRemoval` the earlier one's for a like history. The faults are 20 s apart
 in the first and 50 s in the second, so no threshold passes both either. Ending K13 means withdrawing one of those answers.
 `SlidingWindowTest.eachOutageKeepsItsBeginningInBothWindows` shows what does hold.
+
+**A limit, and no wrong answer.** That test still passes: each `began` is that of the answer's `loss.headers`, as P123 says, and the outage that a window sets apart is in `earlier`. P20 is about one window.
+So it has moved from the README to docs/limits.md. The three tests that ask for one answer to two questions stay, as expected failures.

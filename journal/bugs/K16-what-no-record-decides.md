@@ -16,3 +16,5 @@ wants a complete answer from just such records. After such an app's first upgrad
 - K16's answer advised asking again, which cannot help. Now the app is `unrecorded`, once no entry is late and the changes are 5 s old. That time decides only the advice. Test: `CauseLimitsTest.askingAgainIsNotAdvisedWhereOnlyAStatementWouldHelp`.
 - K14's search for a smaller set gave up in silence after 60 sets. Now the answer is then `too_large`, with the set that was found. Test: `CauseSearchTest.aCompleteAnswerHasASmallestSet`.
   At first that also took a plain chain of 200 denies (`WorkLimitsTest`), so the sets that the first search extended no longer count.
+
+**K14 is a limit, and no wrong answer.** `impact` still lists the pairs for which `why` names the change, as docs/traffic.md defines it. It has moved from the README to docs/limits.md, and its test stays.

@@ -31,3 +31,8 @@ A node answers nothing until a reply to its ping has given it the time. That rep
 
 **Still open.** A node that is still cut off: `SweepFaultsTest.aNodeThatIsStillCutOffShowsNoExpiredCause`. It cannot tell that from two dead peers, so hiding would cost the last survivor every old config line. That was not built.
 The same holds for one that has restarted and heard no peer: `norDoesOneThatHasRestartedAndHeardNoPeer`.
+
+## A limit, and no wrong answer
+
+Checked again against the code. A record that a cut-off node shows is the one that was acknowledged, and the reply is marked. Since [W3701](W3701-cut-off-node-hid-a-late-gap.md) its diagnoses of old time are incomplete as well.
+A budget's removal moves the floor, so an answer says `expired`; the only other course is to refuse new packets. Both are now in docs/limits.md, and the two tests stay to show the first.

@@ -36,6 +36,13 @@ public class OneNode {
     Map<StreamLog, List<ByteString>> frame = new LinkedHashMap<>();
     long began = System.nanoTime();
     int[] count = {0};
+    LocalHistory history = store.history(() -> now);
+    Copies copies = new Copies();
+    FrameWriter writer = new FrameWriter(history, _ -> true, copies::lastTold);
+    Predicate<String> home = _ -> true;
+    // Devices that come after its first frame are told of from their first record.
+    writer.next(home, copies.index().filter());
+    writer.openAfresh();
     read(arguments[1] + ".first", entry -> {
       ByteBuffer.wrap(entry.bytes).putLong(1, now);
       frame.computeIfAbsent(entry.log, _ -> new ArrayList<>()).add(UnsafeByteOperations.unsafeWrap(entry.bytes));
@@ -46,18 +53,16 @@ public class OneNode {
     List<Entry> tape = new ArrayList<>();
     read(arguments[1], tape::add);
     tape.sort(Comparator.comparingInt(Entry::at));
-    LocalHistory history = store.history(() -> now);
-    Copies copies = new Copies();
     copies.index().reset(io.fabricwise.diagnosis.index.ForwardingIndex.of(history, List.of(), 0).filter());
-    FrameWriter writer = new FrameWriter(history, _ -> true, copies::lastTold);
     FrameReader reader = new FrameReader(copies, request -> Backlog.serve(request, history, _ -> true, copies.index()));
-    Predicate<String> home = _ -> true;
-    for (int i = 0; i < 30; i++) {
-      reader.take(writer.next(home, copies.index().filter()), now);
+    for (int i = 0; i < 300; i++) {
+      byte[][] told = new byte[1][];
+      stage("tell", () -> told[0] = writer.next(home, copies.index().filter()));
+      stage("follow", () -> reader.take(told[0], now));
       copies.indexFeed.catchUp(history, reader.backlogs, _ -> true);
     }
+    stages.forEach((name, total) -> System.out.printf("%s %d ms %d MB; ", name, total[0] / 1_000_000, total[1] / 1_000_000));
     System.gc();
-    System.out.println(copies.index().filter() + " " + copies.index().bytes());
     System.out.printf("first state: %d records in %d s; %d devices behind%n", count[0], (System.nanoTime() - began) / 1_000_000_000, copies.indexFeed.behind.size());
     List<String> spines = history.allDevices().stream().filter(name -> !name.startsWith("tor")).toList();
     Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("feed").factory()).scheduleWithFixedDelay(() -> {

@@ -21,6 +21,8 @@ record LiveRows(Roaring64NavigableMap seqs, long blocksRead) {
   /** Each part takes a pass over the rows, and other upkeep waits for them all. */
   private static final int MOST_PARTS = 4;
 
+  private static final int MOST_EXPECTED = 1 << 16;
+
   private static final class TooManyKeys extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -48,7 +50,10 @@ record LiveRows(Roaring64NavigableMap seqs, long blocksRead) {
 
   private static long addPart(
       LiveSet before, RowSource rows, int part, int parts, Roaring64NavigableMap seqs) {
-    Long2LongOpenHashMap seqOfKey = new Long2LongOpenHashMap();
+    // Most of a switch's keys stay, so the table need not grow to them step by step.
+    long expected = before.seq() == 0 ? rows.sealedLength() : before.size() * 5 / 4;
+    Long2LongOpenHashMap seqOfKey =
+        new Long2LongOpenHashMap((int) Math.min(expected / parts, Math.min(MOST_EXPECTED, KEYS_AT_ONCE)));
     StateBlock.KeyVisitor apply =
         (seq, adds, key) -> {
           if ((Long.hashCode(key) & (parts - 1)) != part) {

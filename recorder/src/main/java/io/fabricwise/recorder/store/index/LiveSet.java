@@ -109,12 +109,20 @@ final class LiveSet implements Shelf.Cached {
     return seq;
   }
 
+  long size() {
+    return IntStream.range(0, chunks.length).mapToLong(i -> chunk(i).cardinality()).sum();
+  }
+
+  private BitSet chunk(int index) {
+    return Chunk.decode(shelf.get(key(stream, seq, index + 1))).bits();
+  }
+
   /** The live seqs in order, a chunk at a time. */
   Stream<long[]> chunks() {
     return IntStream.range(0, chunks.length)
         .mapToObj(
             i ->
-                Chunk.decode(shelf.get(key(stream, seq, i + 1))).bits().stream()
+                chunk(i).stream()
                     .mapToLong(bit -> (chunks[i] << CHUNK_BITS) + bit)
                     .toArray());
   }

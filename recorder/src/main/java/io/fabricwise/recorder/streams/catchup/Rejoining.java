@@ -1,0 +1,136 @@
+package io.fabricwise.recorder.streams.catchup;
+
+import static io.fabricwise.model.Times.SECOND;
+
+import io.fabricwise.model.StreamId;
+import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.peers.Peers;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A node that has been away joins its shards one by one, in each lane. It can vote on a stream only
+ * once it has copied it, so until then a proposal is wasted work, and cold code that is sent them
+ * all has no time to copy. Its pings say how far it has come, and coordinators leave it out of the
+ * rest while the other two replicas are enough. Nothing rests on that: it is as if those proposals
+ * were lost. See journal/decisions/rejoining-by-shard.md.
+ *
+ * <p>What is wanted of a later shard waits here. A shard is joined shortly before it is fetched, so
+ * that the live batches reach back to where its copy ends.
+ */
+public final class Rejoining {
+  /** Streams that take a few pings to copy. */
+  public static final int FETCHED_AHEAD = 1024;
+
+  /** A cold node loses sight of a peer for less than this. */
+  private static final long NEIGHBOUR_MISSING = 2 * SECOND;
+
+  record Want(String peer, StreamId id) {}
+
+  private static final class Progress {
+    int nextShard;
+    final Map<Integer, Map<Want, Goal>> waiting = new HashMap<>();
+    int streams;
+  }
+
+  private final Host host;
+  private final Peers peers;
+  private final Map<Lane, Progress> lanes = new EnumMap<>(Lane.class);
+  private Set<String> neighbours = Set.of();
+  private long endsAt;
+  private long unneededAt;
+
+  public Rejoining(Host host, Peers peers) {
+    this.host = host;
+    this.peers = peers;
+    begin();
+  }
+
+  /** At a start, and after a long pause. The caller has every shard surveyed. */
+  public void begin() {
+    for (Lane lane : Lane.values()) {
+      lanes.computeIfAbsent(lane, _ -> new Progress()).nextShard = 0;
+    }
+    neighbours = host.map().neighboursOf(host.name());
+    endsAt = host.now() + Peers.LONGEST_RETURN;
+    unneededAt = host.now();
+  }
+
+  /** Has the next tick join all that is left. */
+  public void end() {
+    endsAt = host.now();
+  }
+
+  public boolean isOver() {
+    return lanes.isEmpty();
+  }
+
+  /** How many of the last shards it has yet to join. */
+  public int shardsLeft(Lane lane) {
+    Progress progress = lanes.get(lane);
+    return progress == null ? 0 : host.map().shards().size() - progress.nextShard;
+  }
+
+  int waitingStreams(Lane lane) {
+    Progress progress = lanes.get(lane);
+    return progress == null ? 0 : progress.streams;
+  }
+
+  boolean hasJoined(StreamId id) {
+    Progress progress = lanes.get(Lane.of(id.kind()));
+    return progress == null || host.map().numberOf(id.device()) < progress.nextShard;
+  }
+
+  /** Keeps it for later and says so, unless its shard has been joined. */
+  boolean defers(String peer, StreamId id, Goal goal) {
+    Progress progress = lanes.get(Lane.of(id.kind()));
+    if (progress == null || hasJoined(id)) {
+      return false;
+    }
+    Map<Want, Goal> ofShard =
+        progress.waiting.computeIfAbsent(
+            host.map().numberOf(id.device()), _ -> new LinkedHashMap<>());
+    progress.streams -= ofShard.size();
+    ofShard.merge(new Want(peer, id), goal, Goal::and);
+    progress.streams += ofShard.size();
+    return true;
+  }
+
+  /** Joins as many shards as keep the fetcher busy, or all if writes may wait for this node. */
+  public void tick(Fetcher fetcher, Surveyor surveyor) {
+    if (isOver()) {
+      return;
+    }
+    long up = neighbours.stream().filter(peers::isUp).count();
+    unneededAt = up == 0 || up == neighbours.size() ? host.now() : unneededAt;
+    if (neighbours.isEmpty() || host.now() - unneededAt >= NEIGHBOUR_MISSING) {
+      end();
+    }
+    boolean atOnce = host.now() >= endsAt;
+    int surveyed = atOnce ? host.map().shards().size() : up == 0 ? 0 : surveyor.shardsCompared();
+    lanes.forEach(
+        (lane, progress) -> {
+          while (progress.nextShard < surveyed
+              && (atOnce || fetcher.queued(lane) < FETCHED_AHEAD)) {
+            joinNext(progress, fetcher);
+          }
+        });
+    lanes.keySet().removeIf(lane -> shardsLeft(lane) == 0);
+    if (isOver()) {
+      // A quiet stream may have been written since its survey.
+      surveyor.compareAgain();
+    }
+  }
+
+  private static void joinNext(Progress progress, Fetcher fetcher) {
+    Map<Want, Goal> wanted = progress.waiting.remove(progress.nextShard++);
+    if (wanted != null) {
+      progress.streams -= wanted.size();
+      wanted.forEach((want, goal) -> fetcher.want(want.peer(), want.id(), goal));
+    }
+  }
+}

@@ -52,7 +52,7 @@ class BeatTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 100", "59, 100", "60, 50", "120, 25", "5000, 25"})
+  @CsvSource({"14, 100", "15, 50", "29, 50", "30, 25", "5000, 25"})
   void slowRoundsComeLessOften(long roundMillis, int framesInASecond) {
     int frames = 0;
     for (long now = 0, sentAt = -Times.SECOND; now < Times.SECOND; now += Beat.POLL_EVERY) {

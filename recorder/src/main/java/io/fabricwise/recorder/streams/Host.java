@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param diskStamp differs in a copy of the data folder that was made file by file. Never 0
  * @param loop runs the protocol's tasks one at a time, in order; any thread may hand it one
+ * @param loopForVotes the same, as {@link LoopQueue.Precedence#PROMPT}
  * @param loopForPackets the same, as {@link LoopQueue.Precedence#PACKETS}
  * @param loopForCopies the same, as {@link LoopQueue.Precedence#COPIES}
  * @param reader runs the reads that may wait for the disk, away from the loop
@@ -27,7 +28,7 @@ public record Host(
     Clocks clocks,
     RandomGenerator random,
     Executor loop,
-    Executor loopForPackets,
+    Executor loopForVotes, Executor loopForPackets,
     Executor loopForCopies,
     Executor reader) {
 

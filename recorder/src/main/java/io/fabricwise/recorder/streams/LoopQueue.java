@@ -14,7 +14,8 @@ public final class LoopQueue {
   public enum Precedence {
     /** Pings: behind the queue, a node that is only slow would be taken for dead. */
     FIRST,
-    ORDINARY,
+/** The start of a round, and its votes. They take microseconds, and a writer waits for each. */
+PROMPT, ORDINARY,
     /** The proposals of packets, and their confirmations. */
     PACKETS,
     /** Catching up. A fetch takes five turns on two loops, and the next one waits for it. */
@@ -48,7 +49,8 @@ public final class LoopQueue {
 
   private final LongSupplier clock;
   private final Queue<Runnable> first = new ConcurrentLinkedQueue<>();
-  private final Queue<Runnable> ordinary = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> prompt = new ConcurrentLinkedQueue<>();
+private final Queue<Runnable> ordinary = new ConcurrentLinkedQueue<>();
   private final Share packets;
   private final Share copies;
 
@@ -62,7 +64,8 @@ public final class LoopQueue {
   public void add(Precedence precedence, Runnable task) {
     switch (precedence) {
       case FIRST -> first.add(task);
-      case ORDINARY -> ordinary.add(task);
+      case PROMPT -> prompt.add(task);
+case ORDINARY -> ordinary.add(task);
       case PACKETS -> packets.tasks.add(task);
       case COPIES -> copies.tasks.add(task);
     }
@@ -70,20 +73,20 @@ public final class LoopQueue {
 
   public boolean isEmpty() {
     return first.isEmpty()
-        && ordinary.isEmpty()
+        && prompt.isEmpty() && ordinary.isEmpty()
         && packets.tasks.isEmpty()
         && copies.tasks.isEmpty();
   }
 
   /** Counts them one by one. */
   public int size() {
-    return first.size() + ordinary.size() + packets.tasks.size() + copies.tasks.size();
+    return first.size() + prompt.size() + ordinary.size() + packets.tasks.size() + copies.tasks.size();
   }
 
   /** False if no task waits. For one thread. */
   public boolean runNext() {
     return runOneOf(first)
-        || copies.runIfDue()
+        || runOneOf(prompt) || copies.runIfDue()
         || packets.runIfDue()
         || runOneOf(ordinary)
         || packets.run()

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import io.fabricwise.recorder.streams.peers.Readiness;
+
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.StreamId;
@@ -39,12 +41,13 @@ public final class Rejoining {
 
   private final Host host;
   private final Peers peers;
+private final Standing standing;
   private final Map<Lane, Progress> lanes = new EnumMap<>(Lane.class);
   private Set<String> neighbours = Set.of();
   private long endsAt;
   private long unneededAt;
 
-  public Rejoining(Host host, Peers peers) {
+  public Rejoining(Host host, Peers peers, Standing standing) { this.standing = standing;
     this.host = host;
     this.peers = peers;
     begin();
@@ -115,7 +118,7 @@ public final class Rejoining {
     lanes.forEach(
         (lane, progress) -> {
           while (progress.nextShard < surveyed
-              && (atOnce || fetcher.queued(lane) < FETCHED_AHEAD)) {
+              && (atOnce || isDue(lane, progress.nextShard, fetcher))) {
             joinNext(progress, fetcher);
           }
         });
@@ -126,7 +129,12 @@ public final class Rejoining {
     }
   }
 
-  private static void joinNext(Progress progress, Fetcher fetcher) {
+  /** It votes on no packets of a device while it owes state, so they would fall behind again. */
+private boolean isDue(Lane lane, int shard, Fetcher fetcher) {
+  return fetcher.queued(lane) < FETCHED_AHEAD && (lane == Lane.STATE || fetcher.backlog(Lane.STATE) <= Readiness.FAR_BEHIND || !standing.owesState(shard));
+}
+
+private static void joinNext(Progress progress, Fetcher fetcher) {
     Map<Want, Goal> wanted = progress.waiting.remove(progress.nextShard++);
     if (wanted != null) {
       progress.streams -= wanted.size();

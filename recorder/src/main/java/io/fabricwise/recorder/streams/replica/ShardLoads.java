@@ -32,13 +32,7 @@ public final class ShardLoads {
     reportedAt = windowBegan;
   }
 
-  static long of(List<ByteString> entries) {
-    long load = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      load += BYTES_FOR_AN_ENTRY + entries.get(i).size();
-    }
-    return load;
-  }
+  static long of(long entries, long bytes) { return BYTES_FOR_AN_ENTRY * entries + bytes; }
 
   /** The last whole window's. */
   public Map<Integer, Long> latest() {

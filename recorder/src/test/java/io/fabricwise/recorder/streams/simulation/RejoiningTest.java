@@ -1,0 +1,98 @@
+package io.fabricwise.recorder.streams.simulation;
+
+import static io.fabricwise.model.Times.MILLISECOND;
+import static io.fabricwise.model.Times.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.recorder.streams.catchup.Rejoining;
+import io.fabricwise.recorder.streams.replica.FlatBatches;
+import io.fabricwise.wire.Batch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that has missed many streams joins its shards as it copies them. */
+class RejoiningTest extends Story {
+  private final List<String> devices =
+      IntStream.range(0, 2 * Rejoining.FETCHED_AHEAD)
+          .mapToObj(i -> "leaf-" + i)
+          .sorted(Comparator.comparing(cluster.map::numberOf))
+          .toList();
+  private final String first = devices.getFirst();
+  private final String last = devices.getLast();
+  private final List<String> proposedToIt = new ArrayList<>();
+  private boolean copying;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsSentProposalsOnlyForTheShardsThatItIsCopying(boolean paused) {
+    returnFarBehind(paused, devices);
+
+    save(a, second(first));
+    save(a, second(last));
+
+    assertThat(proposedToIt).containsExactly(first);
+    copying = true;
+    settle();
+    assertThat(confirmedOnIt(last)).isEqualTo(2);
+  }
+
+  @Test
+  void whileAThirdIsDownWritesGoOn() {
+    returnFarBehind(false, devices);
+    b.kill();
+    copying = true;
+
+    save(a, second(last));
+
+    assertThat(proposedToIt).contains(last);
+  }
+
+  @Test
+  void aStreamThatBeganMeanwhileIsThereWhenItHasCaughtUp() {
+    returnFarBehind(false, devices.subList(0, devices.size() - 1));
+    save(a, Batches.batch(last, 1, entry(1)));
+    copying = true;
+
+    assertThat(time.runUntil(c.node()::keepsUp, 20 * SECOND, MILLISECOND)).isTrue();
+
+    assertThat(confirmedOnIt(last)).isEqualTo(1);
+  }
+
+  private static Batch.Builder second(String device) {
+    return Batches.batch(device, 2, entry(2)).setClaimed(true);
+  }
+
+  private long confirmedOnIt(String device) {
+    DiskImage.Log log = c.log(new StreamId(device, 1, StreamKind.STATE));
+    return log == null ? 0 : log.confirmed.length();
+  }
+
+  /** It gets no copies until it is {@link #copying}. */
+  private void returnFarBehind(boolean paused, List<String> missed) {
+    if (paused) {
+      c.pause();
+    } else {
+      c.kill();
+    }
+    time.runFor(4 * SECOND);
+    List<Batch> batches = missed.stream().map(each -> Batches.batch(each, 1, entry(1)).build()).toList();
+    assertThat(outcome(a.node().append(Batches.frame(batches))).getRefusalsList()).isEmpty();
+    cluster.network.filter =
+        (_, to, message) -> {
+          if (to.equals(c.name) && message.hasPropose()) {
+            proposedToIt.add(new FlatBatches(message.getPropose()).device(0));
+          }
+          return to.equals(c.name) && message.hasCopies() && !copying ? null : message;
+        };
+    c.resume();
+    c.start();
+    time.runFor(3 * SECOND);
+  }
+}

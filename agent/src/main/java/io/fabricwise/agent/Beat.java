@@ -16,8 +16,6 @@ final class Beat {
   private static final long LEAST_PERIOD = 2 * POLL_EVERY;
   private static final long MOST_PERIOD = 8 * POLL_EVERY;
 
-  
-
   /** A thread may wake a little before its time, by a clock that has been slewed meanwhile. */
   private static final long EARLY = POLL_EVERY / 10;
 
@@ -35,8 +33,10 @@ final class Beat {
    */
   static boolean rests(long clusterTime, long sinceMicros, long roundMicros) {
     long period = LEAST_PERIOD;
-// A stream has one batch in flight, so a busy one would leave out that beat anyway.
-while (period < MOST_PERIOD && roundMicros >= period * 3 / 2) { period *= 2; }
+    // A stream has one batch in flight, so a busy one would leave out that beat anyway.
+    while (period < MOST_PERIOD && roundMicros >= period * 3 / 2) {
+      period *= 2;
+    }
     return Math.floorMod(clusterTime + EARLY, period) >= POLL_EVERY && sinceMicros < period;
   }
 }

@@ -54,11 +54,12 @@ final class PeerService {
     List<PeerMessage> messages = new ArrayList<>(envelope.getMessagesList());
     messages.removeIf(each -> !node.isWellFormed(from, each));
     List<PeerMessage> votes = messages.stream().filter(PeerMessage::hasVotes).toList();
-if (!votes.isEmpty()) {
-  messages.removeIf(PeerMessage::hasVotes);
-  loop.execute(Precedence.PROMPT, () -> votes.forEach(each -> node.receiveWellFormed(from, each)));
-}
-boolean pings = !messages.isEmpty();
+    if (!votes.isEmpty()) {
+      messages.removeIf(PeerMessage::hasVotes);
+      loop.execute(
+          Precedence.PROMPT, () -> votes.forEach(each -> node.receiveWellFormed(from, each)));
+    }
+    boolean pings = !messages.isEmpty();
     boolean repair = pings;
     for (PeerMessage message : messages) {
       pings &= message.hasPing() || message.hasPong();

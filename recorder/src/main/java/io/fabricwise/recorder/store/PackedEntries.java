@@ -50,7 +50,8 @@ public final class PackedEntries {
   /** Slices, not copies. */
   public List<ByteString> toList() {
     List<ByteString> entries = new ArrayList<>(count);
-    forEach((all, start, end) -> entries.add(UnsafeByteOperations.unsafeWrap(all, start, end - start)));
+    forEach(
+        (all, start, end) -> entries.add(UnsafeByteOperations.unsafeWrap(all, start, end - start)));
     return entries;
   }
 }

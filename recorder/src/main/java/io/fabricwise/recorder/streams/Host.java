@@ -28,7 +28,8 @@ public record Host(
     Clocks clocks,
     RandomGenerator random,
     Executor loop,
-    Executor loopForVotes, Executor loopForPackets,
+    Executor loopForVotes,
+    Executor loopForPackets,
     Executor loopForCopies,
     Executor reader) {
 

@@ -14,8 +14,9 @@ public final class LoopQueue {
   public enum Precedence {
     /** Pings: behind the queue, a node that is only slow would be taken for dead. */
     FIRST,
-/** The start of a round, and its votes. They take microseconds, and a writer waits for each. */
-PROMPT, ORDINARY,
+    /** The start of a round, and its votes. They take microseconds, and a writer waits for each. */
+    PROMPT,
+    ORDINARY,
     /** The proposals of packets, and their confirmations. */
     PACKETS,
     /** Catching up. A fetch takes five turns on two loops, and the next one waits for it. */
@@ -50,7 +51,7 @@ PROMPT, ORDINARY,
   private final LongSupplier clock;
   private final Queue<Runnable> first = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> prompt = new ConcurrentLinkedQueue<>();
-private final Queue<Runnable> ordinary = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> ordinary = new ConcurrentLinkedQueue<>();
   private final Share packets;
   private final Share copies;
 
@@ -65,7 +66,7 @@ private final Queue<Runnable> ordinary = new ConcurrentLinkedQueue<>();
     switch (precedence) {
       case FIRST -> first.add(task);
       case PROMPT -> prompt.add(task);
-case ORDINARY -> ordinary.add(task);
+      case ORDINARY -> ordinary.add(task);
       case PACKETS -> packets.tasks.add(task);
       case COPIES -> copies.tasks.add(task);
     }
@@ -73,20 +74,26 @@ case ORDINARY -> ordinary.add(task);
 
   public boolean isEmpty() {
     return first.isEmpty()
-        && prompt.isEmpty() && ordinary.isEmpty()
+        && prompt.isEmpty()
+        && ordinary.isEmpty()
         && packets.tasks.isEmpty()
         && copies.tasks.isEmpty();
   }
 
   /** Counts them one by one. */
   public int size() {
-    return first.size() + prompt.size() + ordinary.size() + packets.tasks.size() + copies.tasks.size();
+    return first.size()
+        + prompt.size()
+        + ordinary.size()
+        + packets.tasks.size()
+        + copies.tasks.size();
   }
 
   /** False if no task waits. For one thread. */
   public boolean runNext() {
     return runOneOf(first)
-        || runOneOf(prompt) || copies.runIfDue()
+        || runOneOf(prompt)
+        || copies.runIfDue()
         || packets.runIfDue()
         || runOneOf(ordinary)
         || packets.run()

@@ -29,20 +29,21 @@ class LoopQueueTest {
   }
 
   @Test
-void votesWaitOnlyForPings() {
- add(1, Precedence.ORDINARY, 'c');
- add(1, Precedence.COPIES, 'r');
- add(2, Precedence.PROMPT, 'v');
- add(1, Precedence.FIRST, '!');
+  void votesWaitOnlyForPings() {
+    add(1, Precedence.ORDINARY, 'c');
+    add(1, Precedence.COPIES, 'r');
+    add(2, Precedence.PROMPT, 'v');
+    add(1, Precedence.FIRST, '!');
 
- while (queue.runNext()) {
-   // As above.
- }
+    while (queue.runNext()) {
+      // As above.
+    }
 
- assertThat(order).hasToString("!vvrc");
-}
+    assertThat(order).hasToString("!vvrc");
+  }
 
-@Test void copiesGoAheadForHalfOfIt() {
+  @Test
+  void copiesGoAheadForHalfOfIt() {
     add(3, Precedence.ORDINARY, 'c');
     add(5, Precedence.COPIES, 'r');
 

@@ -1,13 +1,12 @@
 package io.fabricwise.recorder.streams.catchup;
 
-import io.fabricwise.recorder.streams.peers.Readiness;
-
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.peers.Peers;
+import io.fabricwise.recorder.streams.peers.Readiness;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,13 +40,14 @@ public final class Rejoining {
 
   private final Host host;
   private final Peers peers;
-private final Standing standing;
+  private final Standing standing;
   private final Map<Lane, Progress> lanes = new EnumMap<>(Lane.class);
   private Set<String> neighbours = Set.of();
   private long endsAt;
   private long unneededAt;
 
-  public Rejoining(Host host, Peers peers, Standing standing) { this.standing = standing;
+  public Rejoining(Host host, Peers peers, Standing standing) {
+    this.standing = standing;
     this.host = host;
     this.peers = peers;
     begin();
@@ -130,11 +130,14 @@ private final Standing standing;
   }
 
   /** It votes on no packets of a device while it owes state, so they would fall behind again. */
-private boolean isDue(Lane lane, int shard, Fetcher fetcher) {
-  return fetcher.queued(lane) < FETCHED_AHEAD && (lane == Lane.STATE || fetcher.backlog(Lane.STATE) <= Readiness.FAR_BEHIND || !standing.owesState(shard));
-}
+  private boolean isDue(Lane lane, int shard, Fetcher fetcher) {
+    return fetcher.queued(lane) < FETCHED_AHEAD
+        && (lane == Lane.STATE
+            || fetcher.backlog(Lane.STATE) <= Readiness.FAR_BEHIND
+            || !standing.owesState(shard));
+  }
 
-private static void joinNext(Progress progress, Fetcher fetcher) {
+  private static void joinNext(Progress progress, Fetcher fetcher) {
     Map<Want, Goal> wanted = progress.waiting.remove(progress.nextShard++);
     if (wanted != null) {
       progress.streams -= wanted.size();

@@ -2,9 +2,7 @@ package io.fabricwise.recorder.streams.replica;
 
 import static io.fabricwise.model.Times.SECOND;
 
-import com.google.protobuf.ByteString;
 import io.fabricwise.recorder.streams.Host;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,7 +30,9 @@ public final class ShardLoads {
     reportedAt = windowBegan;
   }
 
-  static long of(long entries, long bytes) { return BYTES_FOR_AN_ENTRY * entries + bytes; }
+  static long of(long entries, long bytes) {
+    return BYTES_FOR_AN_ENTRY * entries + bytes;
+  }
 
   /** The last whole window's. */
   public Map<Integer, Long> latest() {

@@ -22,7 +22,7 @@ class RejoiningTest extends Story {
   private final List<String> devices =
       IntStream.range(0, 2 * Rejoining.FETCHED_AHEAD)
           .mapToObj(i -> "leaf-" + i)
-          .sorted(Comparator.comparing(cluster.map::numberOf))
+          .sorted(Comparator.comparingInt(cluster.map::numberOf))
           .toList();
   private final String first = devices.getFirst();
   private final String last = devices.getLast();
@@ -82,7 +82,8 @@ class RejoiningTest extends Story {
       c.kill();
     }
     time.runFor(4 * SECOND);
-    List<Batch> batches = missed.stream().map(each -> Batches.batch(each, 1, entry(1)).build()).toList();
+    List<Batch> batches =
+        missed.stream().map(each -> Batches.batch(each, 1, entry(1)).build()).toList();
     assertThat(outcome(a.node().append(Batches.frame(batches))).getRefusalsList()).isEmpty();
     cluster.network.filter =
         (_, to, message) -> {

@@ -2,9 +2,7 @@ package io.fabricwise.recorder.streams.replica;
 
 import static io.fabricwise.model.Times.SECOND;
 
-import com.google.protobuf.ByteString;
 import io.fabricwise.recorder.streams.Host;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,12 +30,8 @@ public final class ShardLoads {
     reportedAt = windowBegan;
   }
 
-  static long of(List<ByteString> entries) {
-    long load = 0;
-    for (int i = 0; i < entries.size(); i++) {
-      load += BYTES_FOR_AN_ENTRY + entries.get(i).size();
-    }
-    return load;
+  static long of(long entries, long bytes) {
+    return BYTES_FOR_AN_ENTRY * entries + bytes;
   }
 
   /** The last whole window's. */

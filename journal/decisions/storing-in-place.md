@@ -21,3 +21,37 @@ The machine was shared, and two runs of one build differ by up to a fifth.
 
 Tails made 550 MB of garbage a second. Packets were 310 of that, since each block got a new array for the tenth of a second until it is sealed. They now take `SpareArrays`.
 The rest came from a limit: tails were sealed early and trimmed at half of their 512 MiB, and those of 3,600 switches take 270. Each then grew again, in the old generation. The limit is now two thirds.
+
+## Packets go past the page cache
+
+On a fresh machine of 32 cores, writing packets took 0.87 cores, and 85% of that was in `pwrite`: 300 MB a second each touch a new page, which a virtual machine pays for dearly.
+Written directly, one node's took 36 to 46 ms a second, against 55 to 230 (55 when the host had the pages at hand).
+
+[This was rejected before](shipping-blocks.md#wrong-guesses), since a peer or a question then reads a recent block from the disk: 115 µs against 15. That still holds. But a return reads 2.6 GB once, and a run writes 72.
+Using the cache only while a peer is down was not built, since that is when cores are scarcest.
+
+Writing the journal into recycled files would save a fifth of a sync's CPU (175 to 236 µs against 270 to 291, alternately, on ext4 without its journal), and none of its wait. It was not built.
+
+## Sealing
+
+| Change, alone | Before | After |
+|---|---|---|
+| An open run's lists are emptied and used again | 99 B of garbage a record, which lived for most of a minute | None after a stream's first run |
+| With the tails' limit, what a node promotes | 26 to 33 MB a second | 10, once its tails have grown |
+| The keys of a block, and its packed columns, without an array for each column | 54 and 38 B a record | 24 and 18; no time gained |
+| A series in one buffer | 219 B for each state record's share of counts | 140 |
+| A copied block: hashed once, each skeleton checked once for a reply, in a spare array | 492 to 1,012 ns a record, and 680 to 710 B | 457 to 758, and 385 |
+| A select unseals its rows of a block together, from the thirteenth on | 0.9 µs a row | 0.2 µs and the block's columns (estimate) |
+
+**A wrong guess.** Taking rows apart costs 200 ns, in 31 steps, and the form is guessed at the first try for nine rows in ten. I put that down to mispredicted steps, and rewrote both ways to take one step for all rows of a form, without branches
+(`experiments/storing/a-step-at-a-time.patch`). Splitting and columns took 310 ns against 273, unsealing 130 against 174, and reading back 70 against 63. The loops are too short, with ten rows to a form, and the work is the instructions.
+
+## The feed
+
+| Change, alone | Before | After |
+|---|---|---|
+| A shared route keeps its numbers (`FedTuple`), and no record is built for it (`FedChanges`) | 190 to 830 ns a route of the first state, and 119 B | 80 to 270, and 49 B (`FirstRoutes`, alternately) |
+| A tuple is kept for other switches from its second message on | 74,000 routes a second that are one switch's own went through a table of 65,536, so some 40 MB survived each collection (estimate) | They die young |
+| The sealer waits up to 240 ms for the home's tap; a row's shape is read once; buffers are kept; devices are listed only when they change (not apart) | 145 to 176 ms a second, and 125 to 133 MB | 114 to 133, and 52 to 59 |
+
+The first state cost the five followers 170 core-seconds, on one thread each, and so reached the index up to 40 s after it was stored. Questions begin at 30 s.

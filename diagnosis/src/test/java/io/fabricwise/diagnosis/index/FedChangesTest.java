@@ -48,7 +48,8 @@ class FedChangesTest {
           Op op = random.nextInt(3) == 0 ? Op.DELETE : Op.INSERT;
           changes.append(next, next, op, routes.get(random.nextInt(routes.size())));
         }
-        var coverage = new Coverage(List.of(new Coverage.Life(1, 1, seq + 5, seq + 5)), List.of(), true);
+        var coverage =
+            new Coverage(List.of(new Coverage.Life(1, 1, seq + 5, seq + 5)), List.of(), true);
 
         fed.follow(device, changes, coverage);
         lookedUp.follow(device, List.copyOf(changes), coverage);

@@ -53,7 +53,8 @@ record LiveRows(Roaring64NavigableMap seqs, long blocksRead) {
     // Most of a switch's keys stay, so the table need not grow to them step by step.
     long expected = before.seq() == 0 ? rows.sealedLength() : before.size() * 5 / 4;
     Long2LongOpenHashMap seqOfKey =
-        new Long2LongOpenHashMap((int) Math.min(expected / parts, Math.min(MOST_EXPECTED, KEYS_AT_ONCE)));
+        new Long2LongOpenHashMap(
+            (int) Math.min(expected / parts, Math.min(MOST_EXPECTED, KEYS_AT_ONCE)));
     StateBlock.KeyVisitor apply =
         (seq, adds, key) -> {
           if ((Long.hashCode(key) & (parts - 1)) != part) {

@@ -121,9 +121,6 @@ final class LiveSet implements Shelf.Cached {
   Stream<long[]> chunks() {
     return IntStream.range(0, chunks.length)
         .mapToObj(
-            i ->
-                chunk(i).stream()
-                    .mapToLong(bit -> (chunks[i] << CHUNK_BITS) + bit)
-                    .toArray());
+            i -> chunk(i).stream().mapToLong(bit -> (chunks[i] << CHUNK_BITS) + bit).toArray());
   }
 }

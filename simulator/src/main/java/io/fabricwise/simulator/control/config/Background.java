@@ -1,5 +1,6 @@
 package io.fabricwise.simulator.control.config;
 
+import java.util.function.DoubleSupplier;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.ChangeRate;
 import io.fabricwise.simulator.scenario.Names;
@@ -114,25 +115,34 @@ public final class Background {
   private final List<BackgroundLine> lines;
   private final List<BackgroundLine> samples;
   private final Predicate<Slices.Slice> isOwn;
-  private final ToIntBiFunction<BackgroundLine, Long> commit;
+  private final DoubleSupplier clock;
+  private final Editor editor;
   private final Part steady;
   private final Map<Engine, EditQueue> queues = new ConcurrentHashMap<>();
   private final Map<Names, Part> bursts = new ConcurrentHashMap<>();
 
-  /** {@code commit} edits a line with a draw, and returns the number of changes. */
+  private volatile boolean deferred;
+
+  /** Edits a line with a draw, as of a second, and returns the number of changes. */
+  public interface Editor {
+    int edit(BackgroundLine line, long draw, double seconds);
+  }
+
   public Background(
       Scenario scenario,
       Fabric fabric,
       List<BackgroundLine> lines,
       List<BackgroundLine> samples,
       Predicate<Slices.Slice> isOwn,
-      ToIntBiFunction<BackgroundLine, Long> commit) {
+      DoubleSupplier clock,
+ Editor editor) {
     this.scenario = scenario;
     this.fabric = fabric;
     this.lines = lines;
     this.samples = samples;
     this.isOwn = isOwn;
-    this.commit = commit;
+    this.clock = clock;
+ this.editor = editor;
     List<Share> shares = new ArrayList<>(ofKinds());
     for (ChangeRate.Hot hot : scenario.changeRate().hot()) {
       Set<String> apps =
@@ -185,6 +195,19 @@ public final class Background {
     return line -> switches.contains(line.slice().switches().getFirst());
   }
 
+  /** From now on, edits wait for {@link #runEdits}. Each keeps its own second. */
+  public void deferEdits() {
+    deferred = true;
+  }
+
+  public void runEdits(int worker, boolean tenants) {
+    queue(worker, tenants).runSome();
+  }
+
+  private EditQueue queue(int worker, boolean tenants) {
+    return queues.computeIfAbsent(new Engine(worker, tenants), _ -> new EditQueue());
+  }
+
   public long steady(long changes) {
     return make(steady, changes);
   }
@@ -216,13 +239,14 @@ public final class Background {
       Edit edit = mix.next();
       asked += edit.changes();
       BackgroundLine line = edit.line();
-      queues
-          .computeIfAbsent(
-              new Engine(line.slice().worker(), line instanceof BackgroundLine.Tenant),
-              _ -> new EditQueue())
-          .submit(
-              edit.changes(),
-              () -> mix.surplus.addAndGet(commit.applyAsInt(line, edit.draw()) - edit.changes()));
+      double seconds = clock.getAsDouble();
+      EditQueue queue = queue(line.slice().worker(), line instanceof BackgroundLine.Tenant);
+      queue.add(
+          edit.changes(),
+          () -> mix.surplus.addAndGet(editor.edit(line, edit.draw(), seconds) - edit.changes()));
+      if (!deferred) {
+        queue.runSome();
+      }
     }
     return asked + mix.surplus.getAndSet(0);
   }

@@ -20,14 +20,17 @@ final class EditQueue {
   private final AtomicInteger waiting = new AtomicInteger();
   private final ReentrantLock running = new ReentrantLock();
 
-  /** The work is done by the time that all calls under way have returned. */
-  void submit(int changes, Runnable work) {
+  /** Leaves the work for {@link #runSome}, unless too much waits. */
+  void add(int changes, Runnable work) {
     edits.add(new Edit(changes, work));
-    boolean full = waiting.addAndGet(changes) > MOST_WAITING;
-    if (full) {
+    if (waiting.addAndGet(changes) > MOST_WAITING) {
       running.lock();
       runAll();
     }
+  }
+
+  /** What was added is done by the time that all calls under way have returned. */
+  void runSome() {
     while (!edits.isEmpty() && running.tryLock()) {
       runAll();
     }

@@ -40,6 +40,11 @@ final class SwitchWriter {
     }
   }
 
+  /** Brings a switch into the cache. The result means nothing. */
+  int fetch(int device) {
+    return network.tables(device).fetch();
+  }
+
   /** Null unless the change is one that only its switch need hear of. */
   @Nullable StagedChange stage(TableChange change) {
     return remembered.get(change.device()) != null || change.is(Relations.TABLE_FULL)

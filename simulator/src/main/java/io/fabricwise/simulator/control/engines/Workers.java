@@ -1,5 +1,7 @@
 package io.fabricwise.simulator.control.engines;
 
+import java.util.concurrent.atomic.AtomicLong;
+import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** The workers that this share runs, and the way to those of the others. */
 public final class Workers {
   private static final int PARALLEL_FROM_SWITCHES = 1000;
+  private static final double ROUND_SECONDS = 0.02;
   static final int FACTS_PER_LOAD_STEP = 32;
 
   /** The padding of the files, which no rule reads. */
@@ -71,6 +74,8 @@ public final class Workers {
   private final Map<Integer, List<Fact>> firstTenants = new ConcurrentHashMap<>();
   private final Map<Integer, List<BackgroundLine>> lines = new ConcurrentSkipListMap<>();
   private final DoubleAccumulator clock = new DoubleAccumulator(Math::max, Seconds.INITIAL);
+  private final int[] ownNumbers;
+  private final AtomicLong turnsTaken = new AtomicLong();
   private final LongAdder edited = new LongAdder();
   private volatile @Nullable Background background;
   private CompletableFuture<?> filling = CompletableFuture.completedFuture(null);
@@ -106,6 +111,7 @@ public final class Workers {
                 agenda -> new RuleRunner(scenario, fabric, network, served::get, suffix, agenda)));
       }
     }
+    ownNumbers = Ints.toArray(own.keySet());
     hosts.serve(
         STEP,
         step -> {
@@ -196,7 +202,31 @@ public final class Workers {
   /** Has this share's workers do what is due, sharing the work with other callers. */
   public void sendSome(double seconds) {
     clock.accumulate(seconds);
-    own.values().forEach(worker -> worker.actOnSome(seconds));
+    for (Worker worker : own.values()) {
+      worker.actOnSome(true, seconds);
+      worker.actOnSome(false, seconds);
+    }
+  }
+
+  /**
+   * As {@link #sendSome}, but each engine has a turn only now and then, and makes the edits that
+   * have come since its last. It is then warm for all but the first. Its changes are still due at
+   * their switches as if each edit had been made at once.
+   */
+  public void sendInTurns(double seconds) {
+    clock.accumulate(seconds);
+    background().deferEdits();
+    int engines = 2 * ownNumbers.length;
+    long due = (long) (seconds / ROUND_SECONDS * engines);
+    // One that is far behind needs each engine only once.
+    turnsTaken.accumulateAndGet(due - engines, Math::max);
+    for (long turn; (turn = turnsTaken.get()) < due; ) {
+      if (turnsTaken.compareAndSet(turn, turn + 1)) {
+        int number = ownNumbers[(int) (turn % engines) / 2];
+        background().runEdits(number, turn % 2 == 0);
+        worker(number).actOnSome(turn % 2 == 0, seconds);
+      }
+    }
   }
 
   private <Q, R> List<R> call(Call<Q, R> call, List<Q> requests, ToIntFunction<Q> workerOf) {
@@ -272,11 +302,12 @@ public final class Workers {
             all,
             hosts.count() == 1 ? all : FirstConfig.samples(scenario, fabric, division),
             slice -> own.containsKey(slice.worker()),
+            clock::get,
             this::edit);
   }
 
-  private int edit(BackgroundLine line, long draw) {
-    int changes = worker(line.slice().worker()).edit(line, draw, clock.get());
+  private int edit(BackgroundLine line, long draw, double seconds) {
+    int changes = worker(line.slice().worker()).edit(line, draw, seconds);
     edited.add(changes);
     return changes;
   }

@@ -11,6 +11,22 @@ import org.junit.jupiter.api.Test;
 class EditQueueTest {
   private final EditQueue queue = new EditQueue();
 
+  private void submit(int changes, Runnable work) {
+    queue.add(changes, work);
+    queue.runSome();
+  }
+
+  @Test
+  void editsWaitForTheirTurnUnlessTooManyDo() {
+    int[] made = {0};
+
+    queue.add(5000, () -> made[0]++);
+    assertThat(made[0]).isZero();
+    queue.add(1, () -> made[0]++);
+
+    assertThat(made[0]).isEqualTo(2);
+  }
+
   @Test
   void anEditForABusyEngineIsLeftToTheThreadThatHasIt() throws InterruptedException {
     var entered = new Semaphore(0);
@@ -21,10 +37,10 @@ class EditQueueTest {
           entered.release();
           leave.acquireUninterruptibly();
         };
-    Thread holder = Thread.ofPlatform().start(() -> queue.submit(1, slow));
+    Thread holder = Thread.ofPlatform().start(() -> submit(1, slow));
     entered.acquire();
 
-    queue.submit(1, () -> ranOn.add(Thread.currentThread()));
+    submit(1, () -> ranOn.add(Thread.currentThread()));
     assertThat(ranOn).isEmpty();
     leave.release();
     holder.join();
@@ -36,7 +52,7 @@ class EditQueueTest {
   void everyEditRunsOnceAndAlone() {
     int[] made = {0};
 
-    IntStream.range(0, 100_000).parallel().forEach(_ -> queue.submit(1000, () -> made[0]++));
+    IntStream.range(0, 100_000).parallel().forEach(_ -> submit(1000, () -> made[0]++));
 
     assertThat(made[0]).isEqualTo(100_000);
   }

@@ -20,8 +20,6 @@ change_rate:
   phases: [{from: 0, to: 60, per_s: 20000}]
   hot:
   - {devices: spine-3-*, share: 0.1}
-  - {devices: app-routing, share: 0.4}
-  in_use_share: 0.2
 traffic: {packets_per_s: 2000000, active_pairs: 50000, zipf: 0.9, pairs_replaced_per_min: 0.1, asked_pair_pps: 2000}
 clocks: {skew_ms: 100, drift_ppm: 50}
 incidents:

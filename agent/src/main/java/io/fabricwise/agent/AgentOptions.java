@@ -4,6 +4,7 @@ import static io.fabricwise.model.Checks.require;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An agent's settings, read when it starts. */
 public final class AgentOptions {
+  ThreadFactory threads = Thread::new;
   long memoryBytes = 256L << 20;
   WhenFull whenFull = WhenFull.BLOCK;
   @Nullable Path spoolFolder;
@@ -101,6 +103,16 @@ public final class AgentOptions {
    */
   public AgentOptions seed(long value) {
     seed = value;
+    return this;
+  }
+
+  /**
+   * Makes the agent's three threads.
+   *
+   * @hidden
+   */
+  public AgentOptions threads(ThreadFactory factory) {
+    threads = factory;
     return this;
   }
 

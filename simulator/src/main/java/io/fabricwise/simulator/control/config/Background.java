@@ -1,6 +1,5 @@
 package io.fabricwise.simulator.control.config;
 
-import java.util.function.DoubleSupplier;
 import io.fabricwise.simulator.fabric.Fabric;
 import io.fabricwise.simulator.scenario.ChangeRate;
 import io.fabricwise.simulator.scenario.Names;
@@ -15,8 +14,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -135,14 +134,14 @@ public final class Background {
       List<BackgroundLine> samples,
       Predicate<Slices.Slice> isOwn,
       DoubleSupplier clock,
- Editor editor) {
+      Editor editor) {
     this.scenario = scenario;
     this.fabric = fabric;
     this.lines = lines;
     this.samples = samples;
     this.isOwn = isOwn;
     this.clock = clock;
- this.editor = editor;
+    this.editor = editor;
     List<Share> shares = new ArrayList<>(ofKinds());
     for (ChangeRate.Hot hot : scenario.changeRate().hot()) {
       Set<String> apps =

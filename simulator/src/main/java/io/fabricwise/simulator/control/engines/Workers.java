@@ -1,10 +1,9 @@
 package io.fabricwise.simulator.control.engines;
 
-import java.util.concurrent.atomic.AtomicLong;
-import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.fabricwise.simulator.control.config.Background;
 import io.fabricwise.simulator.control.config.BackgroundLine;
 import io.fabricwise.simulator.control.config.ConfigRepository;
@@ -30,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;

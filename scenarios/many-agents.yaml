@@ -3,7 +3,7 @@ purpose: >-
   What many agents cost the recorders. Tallgrass's 6,000 switches report through 1,000 agents, with small tables and a twentieth of
   the load, so that all fits on one machine. Compare the recorders' cores with those for 6 agents.
 seed: 90317
-duration_s: 60
+duration_s: 120
 recorders: {count: 5, cores_each: 2, one_machine: true, packet_budget_gib: 2, agents: 1000}
 fabric:
   pod_groups: [{pods: 112, tors_per_pod: 48, planes: [0, 1, 2, 3]}]
@@ -17,7 +17,7 @@ tables:
   acl_entries: {tor: 10, agg: 10}
   config_lines_per_app: 2000
 change_rate:
-  phases: [{from: 0, to: 60, per_s: 20000}]
+  phases: [{from: 0, to: 120, per_s: 20000}]
   hot:
   - {devices: spine-3-*, share: 0.1}
 traffic: {packets_per_s: 2000000, active_pairs: 50000, zipf: 0.9, pairs_replaced_per_min: 0.1, asked_pair_pps: 2000}
@@ -34,7 +34,7 @@ extra_incidents: {count: 20, between: [5, 40]}
 question_load:
   askers: 5
   per_s: 5
-  between: [10, 55]
+  between: [10, 115]
   mix: {faulty: 0.6, healthy: 0.4}
   default_window_share: 0.7
 must_hold:

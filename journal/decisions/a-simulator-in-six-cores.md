@@ -34,6 +34,33 @@ Traffic of up to a million packets a second is drawn as before, number for numbe
 - **A round of a second, not a tenth.** Each block could then be built warm and sealed at once. But a rack's flows would meet the tables only once a second, and blocks would span half the time.
 - **Writing a template together with its route.** Nearly every retagged route gets one within seconds. The two would then share a batch, and the recorders would get a third fewer batches.
 
+## Changes: 3.0 cores to 1.6
+
+| Change | Before | After |
+|---|---|---|
+| A change is encoded when its app sends it, and only stamped when its switch applies it. A tenant's entry, which no packet can meet, does not go by way of the switch's tables. Engines and switches have threads of their own | Applying 1.43, sending 0.15 | Applying 0.57, sending 0.56 |
+| Each of the 16 engines has a turn every 20 ms, and makes all the edits that have come since. A sent bunch's switches and causes are fetched in short loops | Engines 0.78, sending 0.62, all of those threads 1.66 | 0.55, 0.29 and 1.05 |
+
+The first step alone gained less than I expected, since what it moved to the sending was cold too: an app's delay is 5 to 50 ms.
+
+An earlier attempt had refused to bunch edits, since that would enlarge the recorders' batches. Here each edit keeps the second at which it fell due, and its changes are due at their switches by that second.
+A switch's delay is 200 ms on average, so they are nearly always still ahead. Only the records of the 117 controller devices come in larger bunches.
+
+## Staying on time on a full machine
+
+At full load the simulator's threads had each got a third of a core, like the recorders' ninety others. Its steps were up to 10 s late, and lock holders lost their cores.
+The simulator stands for other machines, which busy recorders could not slow down. So above 10 million packets a second, the recorders that a run starts are 10 nicer than it. That makes nothing easier for them.
+
+## Were drops lost when trains were first replayed?
+
+No. A census had shown [3 to 7% fewer dropped packets](../runs/feed-and-returns-under-faults.md). Trains' sizes have a long tail, and the sum of a few thousand varies by that much from run to run.
+[DroppedPackets.java](../../experiments/simulator-trials/DroppedPackets.java) plays one fault with trains drawn afresh and with trains replayed, for 30 seeds. About 100,000 packets are dropped in each run.
+
+| Replayed against drawn | Mean difference | Deviation of one pair of runs |
+|---|--:|--:|
+| 07b56974 | +1.4%, give or take 1.0 | 5.6% |
+| With the sweep | -0.2%, give or take 0.9 | 4.7% |
+
 ## What the recorders get
 
 The census of 07b56974 and of the sweep, at full size and full load, over 25 s:

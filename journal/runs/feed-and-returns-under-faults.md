@@ -30,7 +30,7 @@ Yes, as far as this size shows. `scripts/measure-simulator` took a census of 752
 | Packets and their bytes, lengths, gaps and IP ids | Within 2% |
 | Batches of changes | -6.5%, probably by the agent's [beat](../decisions/one-beat.md) |
 | Distinct paths in a block | -7%, and +4% in the other run: one block in 32 is sampled |
-| Packets that are dropped | -3 to -7%, of under 1% of all. Not explained; the old version's two runs differ by 5% |
+| Packets that are dropped | -3 to -7%, of under 1% of all. [Chance](../decisions/a-simulator-in-six-cores.md#were-drops-lost-when-trains-were-first-replayed): the old version's two runs differ by 5% |
 
 ## Were any judges or tests made easier?
 

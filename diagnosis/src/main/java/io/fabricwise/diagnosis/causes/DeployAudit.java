@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.model.Times;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.BugDetector;
@@ -61,6 +62,9 @@ final class DeployAudit {
 
   /** A prefix's neighbours are the 32 that are nearest. */
   private static final int NEIGHBOUR_BITS = 5;
+
+  /** Most deploys are through by then. No answer rests on that, since a statement has to say so. */
+  private static final long SOON = 10 * Times.SECOND;
 
   /** Some of a rule's keys, around the time of one deploy. */
   private record Sample(Rulebook.Named rule, Change.Deploy deploy, Query keys) {}
@@ -301,7 +305,8 @@ final class DeployAudit {
     List<Fact> dropped = new ArrayList<>();
     List<StateRecord> changes = new ArrayList<>();
     Map<DeviceKey, Tuple> held = new HashMap<>();
-    for (StateRecord version : past.state().versions(sample.keys(), deploy.time() - 1, false)) {
+    ControlHistory then = enoughOfThePast(sample);
+    for (StateRecord version : then.state().versions(sample.keys(), deploy.time() - 1, false)) {
       Tuple now = version.op().adds() ? version.tuple() : null;
       Tuple before = held.put(DeviceKey.of(version), now);
       if (version.time() < deploy.time()) {
@@ -329,9 +334,30 @@ final class DeployAudit {
     }
     // A switch that the deploy may not have reached yet has shown nothing.
     String app = sample.rule().app().device();
-    if (!kept.isEmpty() && Statements.on(past, app, kept.firstKey()).through() >= deploy.time()) {
+    if (!kept.isEmpty() && Statements.on(then, app, kept.firstKey()).through() >= deploy.time()) {
       past.deviations().kept(suspected, kept.values());
     }
+  }
+
+  /**
+   * A deploy that was soon stated to be through, and had touched none of the keys, never will. That
+   * span does not grow with the question's moment, so a node reads it once for all questions.
+   */
+  private ControlHistory enoughOfThePast(Sample sample) {
+    Change.Deploy deploy = sample.deploy();
+    Query keys = sample.keys();
+    if (past.time() <= deploy.time() + SOON || !past.deviations().bugs().isEmpty()) {
+      return past;
+    }
+    ControlHistory soon = past.at(deploy.time() + SOON);
+    String app = sample.rule().app().device();
+    var table = new DeviceKey(requireNonNull(keys.device()), Tuple.Key.of(keys.relation(), Map.of()));
+    past.reads().attempt(() -> Statements.on(soon, app, table));
+    List<StateRecord> versions = soon.state().versions(keys, deploy.time() - 1, false);
+    return Statements.on(soon, app, table).through() >= deploy.time()
+            && versions.stream().noneMatch(version -> isSetOffBy(version, deploy))
+        ? soon
+        : past;
   }
 
   /** What a deploy does to the app's own tuples comes right after it in the app's log. */

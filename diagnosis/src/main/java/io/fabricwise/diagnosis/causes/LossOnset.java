@@ -28,6 +28,10 @@ final class LossOnset {
     first = incident.trace().failing().getFirst();
   }
 
+  @Nullable Long began() {
+    return began;
+  }
+
   /** Whether the loss is known to have begun no sooner than a record. */
   boolean cameAfter(StateRecord record) {
     return began != null && record.time() <= time();

@@ -83,6 +83,7 @@ public final class BugPattern {
     Set<Trait> traits = traits(fact);
     if (ofAnyOmitted.isEmpty()) {
       ofAllOmitted.addAll(traits);
+      noteTraits(kept);
     }
     ofAllOmitted.retainAll(traits);
     return ofAnyOmitted.addAll(traits);
@@ -91,9 +92,14 @@ public final class BugPattern {
   /** Returns whether this is news. */
   boolean kept(Collection<Fact> facts) {
     kept.addAll(facts);
+    // Their traits tell nothing until a tuple has been left out, and mostly none ever is.
+    return !omitted.isEmpty() && noteTraits(facts);
+  }
+
+  private boolean noteTraits(Collection<Fact> ofKept) {
     int known = ofAnyKept.size();
-    facts.forEach(fact -> ofAnyKept.addAll(traits(fact)));
-    return ofAnyKept.size() > known && !ofAnyOmitted.isEmpty();
+    ofKept.forEach(fact -> ofAnyKept.addAll(traits(fact)));
+    return ofAnyKept.size() > known;
   }
 
   /** A rule that adds tuples of its own may also spoil one that it does not leave out. */

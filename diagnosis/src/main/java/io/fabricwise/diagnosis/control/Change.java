@@ -32,10 +32,12 @@ public sealed interface Change {
     /** An edited line counts as added. */
     @Override
     public StateRecord record() {
-      return records.stream()
-          .filter(record -> record.op().adds())
-          .findFirst()
-          .orElse(records.getFirst());
+      for (int i = 0; i < records.size(); i++) {
+        if (records.get(i).op().adds()) {
+          return records.get(i);
+        }
+      }
+      return records.getFirst();
     }
 
     @Override
@@ -67,7 +69,7 @@ public sealed interface Change {
 
     @Override
     public int hashCode() {
-      return Objects.hash(app, version, earlier);
+      return (app.hashCode() * 31 + version.hashCode()) * 31 + earlier;
     }
   }
 

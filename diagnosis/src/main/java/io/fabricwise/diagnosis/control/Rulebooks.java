@@ -1,5 +1,10 @@
 package io.fabricwise.diagnosis.control;
 
+import java.util.stream.LongStream;
+import io.fabricwise.model.history.DeviceMemory;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.Cut;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -19,6 +24,7 @@ public final class Rulebooks {
   static final List<String> RELATIONS =
       List.of(Relations.DEPLOY, Relations.DECLARATION, Relations.RULE);
   private static final int MAX_RECORDS = 100_000;
+  private static final int MAX_APPS = 1_000;
 
   private final Cache<Said, App> apps =
       Caffeine.newBuilder()
@@ -26,6 +32,15 @@ public final class Rulebooks {
           .<Said, App>weigher((said, _) -> 1 + said.records().size())
           .build();
   private final Cache<List<App>, Rulebook> books = Caffeine.newBuilder().maximumSize(64).build();
+
+  private final Cache<Earlier, Rulebook> earlier = Caffeine.newBuilder().maximumSize(64).build();
+  private final Cache<String, Running> running =
+      Caffeine.newBuilder().maximumSize(MAX_APPS).executor(Runnable::run).build();
+
+  private record Earlier(Rulebook book, long lastChanged) {}
+
+  /** What an app has said, for every moment from a time on until it says more. */
+  private record Running(App app, long since, Coverage past) {}
 
   /** Keyed by content, since the same ids mean other things in another history. */
   private record Said(String device, String app, List<StateRecord> records) {
@@ -49,26 +64,72 @@ public final class Rulebooks {
    * @param controllers the app of each controller device
    */
   public Rulebook read(BatchedReads reads, RecordedState moment, Map<String, String> controllers) {
-    List<Said> said = new ArrayList<>();
+    List<App> all = new ArrayList<>();
     reads.<String>each(
         new TreeSet<>(controllers.keySet()),
         device -> {
-          List<StateRecord> records = new ArrayList<>();
-          reads.<String>each(
-              RELATIONS,
-              relation ->
-                  records.addAll(
-                      moment.versions(new Query(device, relation, KeyFilter.ALL), 0, false)));
-          said.add(new Said(device, requireNonNull(controllers.get(device)), records));
+          String name = requireNonNull(controllers.get(device));
+          Running known = running.getIfPresent(device);
+          all.add(
+              known != null && known.app().name().equals(name) && holds(known, moment)
+                  ? known.app()
+                  : read(moment, device, name));
         });
-    return compile(said);
+    Rulebook book = books.get(all, Rulebook::new);
+    reads.remember(book.records());
+    return book;
+  }
+
+  private App read(RecordedState moment, String device, String name) {
+    List<StateRecord> records = new ArrayList<>();
+    moment
+        .reads()
+        .<String>each(
+            RELATIONS,
+            relation ->
+                records.addAll(
+                    moment.versions(new Query(device, relation, KeyFilter.ALL), 0, false)));
+    App app = compile(new Said(device, name, records));
+    DeviceMemory memory = moment.reads().memory(device, moment.time());
+    // An implied removal rests on other devices' records.
+    if (memory != null && records.stream().noneMatch(Continuity::isImplied)) {
+      Coverage coverage = memory.coverage();
+      long since =
+          LongStream.concat(
+                  RELATIONS.stream().mapToLong(memory::lastChange),
+                  coverage.holes().stream().mapToLong(Coverage.Hole::to))
+              .reduce(coverage.began(), Math::max);
+      Running now = new Running(app, since, coverage);
+      if (holds(now, moment) && coverage.hasSamePast(moment.coverageOf(device))) {
+        running.put(device, now);
+      }
+    }
+    return app;
+  }
+
+  /** A recent record is read each time, since a {@link Cut} has to see what it cites. */
+  private static boolean holds(Running known, RecordedState moment) {
+    String device = known.app().device();
+    if (known.since() > moment.time() - Durations.CLOCK_SKEW) {
+      return false;
+    }
+    for (String relation : RELATIONS) {
+      if (!moment.isUnchangedSince(new Query(device, relation, KeyFilter.ALL), known.since())) {
+        return false;
+      }
+    }
+    return known.past().hasSamePast(moment.coverageOf(device));
   }
 
   /** The rules as they stood at an earlier time. */
   Rulebook asOf(Rulebook book, long time) {
-    if (book.lastChanged() <= time) {
+    if (book.lastChangedBy(time) == book.lastChangedBy(Long.MAX_VALUE)) {
       return book;
     }
+    return earlier.get(new Earlier(book, book.lastChangedBy(time)), _ -> cutAt(book, time));
+  }
+
+  private Rulebook cutAt(Rulebook book, long time) {
     List<Said> said = new ArrayList<>();
     for (App app : book.apps()) {
       said.add(
@@ -77,14 +138,10 @@ public final class Rulebooks {
               app.name(),
               app.records().stream().filter(each -> each.time() <= time).toList()));
     }
-    return compile(said);
+    return books.get(said.stream().map(this::compile).toList(), Rulebook::new);
   }
 
-  private Rulebook compile(List<Said> said) {
-    List<App> all =
-        said.stream()
-            .map(each -> apps.get(each, _ -> new App(each.device(), each.app(), each.records())))
-            .toList();
-    return books.get(all, Rulebook::new);
+  private App compile(Said said) {
+    return apps.get(said, _ -> new App(said.device(), said.app(), said.records()));
   }
 }

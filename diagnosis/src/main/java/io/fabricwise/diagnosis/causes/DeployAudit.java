@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.model.Times;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.BugDetector;
@@ -22,6 +21,7 @@ import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.model.Prefix;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.KeyFilter;
@@ -351,7 +351,8 @@ final class DeployAudit {
     }
     ControlHistory soon = past.at(deploy.time() + SOON);
     String app = sample.rule().app().device();
-    var table = new DeviceKey(requireNonNull(keys.device()), Tuple.Key.of(keys.relation(), Map.of()));
+    var table =
+        new DeviceKey(requireNonNull(keys.device()), Tuple.Key.of(keys.relation(), Map.of()));
     past.reads().attempt(() -> Statements.on(soon, app, table));
     List<StateRecord> versions = soon.state().versions(keys, deploy.time() - 1, false);
     return Statements.on(soon, app, table).through() >= deploy.time()

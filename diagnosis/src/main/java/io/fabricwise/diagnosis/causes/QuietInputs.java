@@ -1,26 +1,27 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.rules.forwarding.Decision;
-import io.fabricwise.model.history.KeyFilter;
-import io.fabricwise.model.history.Read;
-import io.fabricwise.diagnosis.trace.Incident;
-import io.fabricwise.diagnosis.trace.Branch;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static io.fabricwise.model.Relations.APPLIED;
 import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
 import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.control.Statements;
+import io.fabricwise.diagnosis.trace.Branch;
+import io.fabricwise.diagnosis.trace.Incident;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.rules.forwarding.Decision;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

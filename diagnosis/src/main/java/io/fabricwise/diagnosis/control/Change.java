@@ -4,7 +4,6 @@ import io.fabricwise.model.StateRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -1,22 +1,22 @@
 package io.fabricwise.diagnosis.control;
 
-import java.util.stream.LongStream;
-import io.fabricwise.model.history.DeviceMemory;
-import io.fabricwise.model.history.Coverage;
-import io.fabricwise.diagnosis.read.Durations;
-import io.fabricwise.diagnosis.read.Cut;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fabricwise.diagnosis.read.Cut;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.DeviceMemory;
 import io.fabricwise.model.history.KeyFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the apps' declared rules, and keeps them compiled from one question to the next. */

@@ -18,6 +18,8 @@ Two replicas with one mark are now ranked by their length, since a gap need not 
 **A wrong guess:** that the existing pings sufficed. A coordinator tells a replica that it is behind only while proposals keep going to it, so a last one that was lost went untold (`LevelTest.aNodeThatHearsOnlyPings`).
 Pings now have `lacks_votes`, which lasts until a survey has had time to find the hole. A node of an earlier release never sets it.
 
+**After it,** one run of `late_gaps` held in all eleven kinds of fault: none of 7,868 answers inside a gap was complete, and none of 1,379 repeats differed. The machine was very busy.
+
 **What it costs.** The last node that is up can no longer diagnose the past: it cannot tell two dead peers from being cut off. `export` still works there.
 With a node away, each read of loaded history takes a second round, which stays off the replication threads.
 

@@ -10,6 +10,14 @@
 
 The five that are left agree with `why` about the two racks. Four ask about one address, or a rack that did not exist yet. In the fifth the list's window ends before the fault, at a switch's last mark, and says so.
 
-**One host's port is not changed.** A filter shuts a host's last open port, and the counts show that no packet was dropped. `why` about that host names it, and `why` about the racks says `no_fault`. A row must agree with `why` about its pairs, so it cannot be listed, and nothing is missing. Changing what `why` calls harmless would be the way. The manual has it among the limits.
+**One host's last port** was fixed later. One switch allows only port 443, another denies that port for one host, and no packet is dropped. `why` about the host named the deny, while `why` about the racks said `no_fault`, and so nothing was listed.
+Each filter was judged by what its own switch spares, so both passed for routine. A deny of the whole host was already an outage without drops, since it cuts off an address that was reachable. Now the same holds when filters do that together.
 
-**Tests.** `IncidentListTest`, `InventoryChangesTest`.
+| Rule: the last filter is not routine if the host's other headers are all... | Outcome |
+|---|---|
+| Blocked by any entry | 2 of 366 tests failed. An idle deny of telnet that came during a blackhole became a cause, or displaced it |
+| **Stopped by filters that are routine themselves** | All 546 tests of filters and outages pass, and no pinned answer changes |
+
+A host that has been shut off since the records began is still unused for its racks. So is a host whose last port is shut while a wider fault has the rest.
+
+**Tests.** `IncidentListTest`, `InventoryChangesTest`, `HarmlessLossTest.filtersThatTogetherLeaveNothingAreNotHarmless`.

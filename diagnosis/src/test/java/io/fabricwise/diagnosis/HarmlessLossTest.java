@@ -22,6 +22,8 @@ import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Header;
 import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.packet.RackPair;
+import io.fabricwise.model.answer.IncidentList;
+import io.fabricwise.model.history.MemoryHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +100,16 @@ class HarmlessLossTest extends FilterCase {
     drop("tor-2", 0, 105, 0);
 
     assertComplete(ask(Question.of("0", "10.0.2.66")), CauseRelation.SINGLE, line);
+    // W9038.
+    assertComplete(why(), CauseRelation.SINGLE, line);
+    MemoryHistory history = fabric.through(110);
+    assertThat(
+            new Diagnoser()
+                .incidents(history, history.devices(), instant(2), instant(100), Budget.UNLIMITED)
+                .incidents())
+        .flatMap(IncidentList.Incident::causes)
+        .map(RootCause::vertex)
+        .containsExactly(line);
   }
 
   @ParameterizedTest

@@ -188,11 +188,29 @@ final class HeaderUse {
                   segment ->
                       Outages.lost(some, segment.from()).stream()
                           .filter(it -> isRoutineDuring(it, some, segment.from(), segment.to()))
+                          .filter(it -> !shutsTheLastService(it, some, segment.from()))
                           .toList())
               .filter(blocks -> !blocks.isEmpty())
               .map(blocks -> Spell.without(others, blocks))
               .toList();
         });
+  }
+
+  /** Filters that each shut a service may together cut off addresses that were reachable. */
+  private boolean shutsTheLastService(Branch filter, HeaderClass some, long time) {
+    Timeline timeline = some.timeline();
+    HeaderSet hosts =
+        new HeaderSet(
+            List.of(HeaderSpace.all(filter.headers().sources(), filter.headers().destinations())));
+    return some.wasDeliveredBefore(time)
+        && new HeaderSet(List.of(timeline.headers())).contains(hosts)
+        && timeline.classes().stream()
+            .filter(each -> each.headers().overlaps(hosts))
+            .allMatch(
+                each ->
+                    each.isAllLost(time, time)
+                        && Outages.lost(each, time).stream()
+                            .allMatch(it -> isSelective(it, timeline, time)));
   }
 
   /** A filter that came while its switch lost everything shows what it spares only afterwards. */

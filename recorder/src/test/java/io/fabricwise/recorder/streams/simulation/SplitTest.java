@@ -8,13 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.recorder.store.Mark;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
 import io.fabricwise.recorder.streams.replica.WireForms;
 import io.fabricwise.wire.Kind;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -247,7 +252,10 @@ class SplitTest extends Story {
     goOnTo(5);
     drainWhileAway(b);
     // The fake store does not sweep changes.
-    ByteString stub = ByteString.copyFrom(new byte[] {(byte) Op.EXPIRED.ordinal()});
+    Tuple run = Tuple.of("expired", Map.of(), Map.of("last_seq", 3L, "hash", 1L, "floor", T));
+    var third =
+        new StateRecord(new RecordId(DEVICE, 1, 3), T, Op.EXPIRED, run, "", List.of(), null);
+    ByteString stub = ByteString.copyFrom(RecordCodec.encode(third));
     cluster.network.filter =
         (_, to, message) -> {
           if (!to.equals(b.name) || !message.hasCopies()) {
@@ -263,6 +271,7 @@ class SplitTest extends Story {
     b.start();
     time.runFor(MINUTE);
 
+    assertThat(b.disk.logs).containsKey(STREAM);
     assertThat(shown(b)).containsExactly(entry(1), entry(2));
     assertThat(cluster.machines).as("it may be no split").noneMatch(this::knows);
   }

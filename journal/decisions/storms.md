@@ -1,6 +1,6 @@
 # What a storm's question costs, and how to get it under 12 ms
 
-**This is a measurement and a design. The design is not built, and storms still overload oncall at half load.**
+**This is a measurement and a design.** [Alike switches as one](switch-classes.md) tells what became of step 1.
 
 ## The problem
 

@@ -1,0 +1,72 @@
+package io.fabricwise.diagnosis.trace;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.rules.forwarding.Entry;
+import io.fabricwise.rules.forwarding.Pipeline;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What some looks found on one switch, the model. The rules treat packets the same on any switch
+ * where those looks find alike entries, so its result is the model's with its own entries put in.
+ * Immutable.
+ */
+public final class Counterparts {
+  private record Position(int look, int entry) {}
+
+  private final List<List<Entry>> model;
+  private final Map<Tuple.Key, Position> positions = new HashMap<>();
+
+  /** Takes the entries of each look. */
+  public Counterparts(List<List<Entry>> model) {
+    this.model = model;
+    for (int look = 0; look < model.size(); look++) {
+      for (int entry = 0; entry < model.get(look).size(); entry++) {
+        positions.put(model.get(look).get(entry).tuple().key(), new Position(look, entry));
+      }
+    }
+  }
+
+  /** Whether the same looks have found the same on another switch, ids and remarks aside. */
+  public boolean areIn(List<List<Entry>> other) {
+    return areIn(other, model.size());
+  }
+
+  /** The same for only the first so many looks. */
+  public boolean areIn(List<List<Entry>> other, int looks) {
+    for (int look = 0; look < looks; look++) {
+      List<Entry> theirs = other.get(look);
+      List<Entry> own = model.get(look);
+      if (theirs.size() != own.size()) {
+        return false;
+      }
+      for (int i = 0; i < own.size(); i++) {
+        if (!areAlike(theirs.get(i).tuple(), own.get(i).tuple())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  static boolean areAlike(Tuple one, Tuple other) {
+    return one.equals(other)
+        || (one.key().equals(other.key()) && Pipeline.standard().forwardsAlike(one, other));
+  }
+
+  /** Another switch's entries for some of the model's. Few are ever looked at, so it is a view. */
+  List<Entry> of(List<Entry> used, List<List<Entry>> other) {
+    return used.isEmpty()
+        ? used
+        : Lists.transform(
+            used,
+            entry -> {
+              Position at = requireNonNull(positions.get(entry.tuple().key()));
+              return other.get(at.look).get(at.entry);
+            });
+  }
+}

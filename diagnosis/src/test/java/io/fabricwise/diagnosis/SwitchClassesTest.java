@@ -1,0 +1,271 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.deny;
+import static io.fabricwise.diagnosis.TinyFabric.instant;
+import static io.fabricwise.diagnosis.TinyFabric.member;
+import static io.fabricwise.diagnosis.TinyFabric.micros;
+import static io.fabricwise.diagnosis.TinyFabric.portDown;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static io.fabricwise.diagnosis.TinyFabric.route;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.diagnosis.index.ForwardingIndex;
+import io.fabricwise.diagnosis.read.IndexReads;
+import io.fabricwise.diagnosis.read.Inventory;
+import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.RecordedTables;
+import io.fabricwise.diagnosis.read.StrayAttachments;
+import io.fabricwise.diagnosis.read.TableIndex;
+import io.fabricwise.diagnosis.trace.Endpoint;
+import io.fabricwise.diagnosis.trace.Precedents;
+import io.fabricwise.diagnosis.trace.Probe;
+import io.fabricwise.diagnosis.trace.SwitchClass;
+import io.fabricwise.diagnosis.trace.SwitchTables;
+import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.diagnosis.trace.Trace;
+import io.fabricwise.diagnosis.trace.Tracer;
+import io.fabricwise.model.Op;
+import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.codec.Json;
+import io.fabricwise.model.history.History;
+import io.fabricwise.rules.forwarding.AddressSet;
+import io.fabricwise.rules.forwarding.Entry;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** With the index, alike spines are traced as one. No trace and no answer may show it. */
+class SwitchClassesTest {
+  private static final int SPINES = 14;
+  private static final int KINDS_OF_ODDITY = 16;
+  private static final Question WHY = Question.of("0", "2").during(instant(20), instant(40));
+
+  private final TinyFabric fabric = new TinyFabric();
+  private final RecordId line = fabric.at(-3).addLine(5);
+
+  /** The switches whose own tables a trace has asked for. */
+  private final Set<String> lookedAt = new TreeSet<>();
+
+  SwitchClassesTest() {
+    for (int plane = 0; plane < 2; plane++) {
+      for (int i = 2; i < SPINES; i++) {
+        String spine = "spine-" + plane + "-" + i;
+        for (int pod = 0; pod < 2; pod++) {
+          connect(spine, "agg-" + pod + "-" + plane);
+          fabric.install(spine, 2 * pod, line);
+          fabric.derive("agg-" + (1 - pod) + "-" + plane, member(2 * pod, spine), line);
+        }
+      }
+    }
+  }
+
+  @Test
+  void onlyTheFirstSpineOfAPlaneAndTheOddOnesAreDecidedAlone() {
+    fabric.at(5).derive("spine-0-7", route("pinned", rack(2), "next", "agg-1-0"), line);
+    fabric.at(25).derive("spine-1-4", deny(rack(2), 0), line);
+    fabric.through(60);
+
+    sweep(indexOfAll());
+
+    assertThat(lookedAt)
+        .filteredOn(it -> it.startsWith("spine"))
+        .containsExactly("spine-0-0", "spine-0-7", "spine-1-0", "spine-1-4");
+  }
+
+  @Test
+  void aClassThatIsKeptLosesASpineThatIsWiredAnew() {
+    fabric.through(12);
+    ForwardingIndex index = indexOfAll();
+    Question early = Question.of("0", "2").during(instant(8), instant(10));
+    assertThat(new Diagnoser(index).why(fabric.history, early).loss()).isNull();
+
+    follow(index, fabric.at(13).underive("spine-0-5", member(2, "agg-1-0"), line));
+    follow(index, fabric.add("agg-0-1", Op.DELETE, link("spine-1-6"), Source.INVENTORY));
+    History history = fabric.through(60);
+    fabric.history.devices().forEach(device -> index.marked(device, micros(60)));
+
+    assertThat(sweep(index)).isEqualTo(sweep(TableIndex.NONE));
+    assertThat(new Diagnoser(index).why(history, WHY).loss().at())
+        .containsExactlyInAnyOrder("spine-0-5", "agg-0-1");
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, 10 * KINDS_OF_ODDITY);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void tracesAndAnswersAreThoseOfTheRawRecords(long seed) {
+    Random random = new Random(seed * 7919);
+    int oddities = 1 + (int) seed / KINDS_OF_ODDITY / 2;
+    double time = 1;
+    for (int i = 0; i < oddities; i++) {
+      fabric.at(time += random.nextDouble(40.0 / oddities));
+      addOddity(i == 0 ? (int) seed % KINDS_OF_ODDITY : random.nextInt(KINDS_OF_ODDITY), random);
+    }
+    History history = fabric.through(60);
+    ForwardingIndex index = indexOfAll();
+    List<Object> raw = sweep(TableIndex.NONE);
+
+    // The second time, the index has its classes.
+    assertThat(sweep(index)).isEqualTo(raw);
+    assertThat(sweep(index)).isEqualTo(raw);
+    assertThat(Json.write(new Diagnoser(index).why(history, WHY)))
+        .isEqualTo(Json.write(new Diagnoser().why(history, WHY)));
+  }
+
+  private void addOddity(int kind, Random random) {
+    int plane = random.nextInt(2);
+    String spine = "spine-" + plane + "-" + (random.nextInt(4) == 0 ? 0 : random.nextInt(SPINES));
+    String near = "agg-0-" + plane;
+    String far = "agg-1-" + plane;
+    switch (kind) {
+      case 0 -> fabric.derive(spine, deny(rack(2).upperHalf(), 0), line);
+      case 1 -> fabric.derive(spine, route("pinned", rack(2), "discard", ""), line);
+      case 2 -> fabric.underive(spine, member(2, far), line);
+      case 3 -> fabric.add(spine, Op.DELETE, link(far), Source.INVENTORY);
+      case 4 -> fabric.link(Op.INSERT, spine, random.nextBoolean() ? near : far);
+      case 5 -> fabric.derive(far, portDown(spine), line);
+      case 6 -> fabric.derive(spine, portDown(near), line);
+      case 7 -> kill(random.nextBoolean() ? spine : far);
+      case 8 -> fabric.derive(far, route("pinned", rack(2), "next", spine), line);
+      case 9 -> fabric.derive(near, route("pinned", rack(2).upperHalf(), "next", spine), line);
+      case 10 -> fabric.derive(random.nextBoolean() ? far : "tor-2", deny(rack(2), 0), line);
+      case 11 -> fabric.derive("tor-0", deny(rack(2), 22), line);
+      case 12 -> {
+        // The other plane's agg reaches this spine too.
+        connect(spine, "agg-0-" + (1 - plane));
+        fabric.derive("agg-0-" + (1 - plane), member(2, spine), line);
+      }
+      case 13 -> {
+        // The first spine alone loses the packets, so another is on the way to this loss.
+        fabric.derive(far, portDown("spine-" + plane + "-0"), line);
+        fabric.derive("tor-2", deny(rack(2), 0), line);
+      }
+      case 14 ->
+          fabric.derive(
+              spine,
+              Tuple.of("member", Map.of("group", "to-2", "next", far), Map.of("weight", 2)),
+              line);
+      default -> fabric.install(spine, 2, line);
+    }
+  }
+
+  private void kill(String device) {
+    fabric.insert(
+        "monitor",
+        Tuple.of("switch_down", Map.of("device", device), Map.of()),
+        new Source.Event("switch_down", List.of(device), ""));
+  }
+
+  /** All that one tracer shows, second by second. Every other trace cites its loss. */
+  private List<Object> sweep(TableIndex index) {
+    Marks marks =
+        new Marks(
+            fabric.history,
+            IndexReads.of(index, WHY, fabric.history.now()),
+            new StrayAttachments());
+    HeaderSpace headers = HeaderSpace.all(AddressSet.of(rack(0)), AddressSet.of(rack(2)));
+    RecordedTables tables =
+        new RecordedTables(marks, headers, List.<Inventory.Monitor>of(), micros(20), micros(40));
+    AtomicLong clock = new AtomicLong(micros(20));
+    Tracer tracer =
+        new Tracer(
+            endpoint(0),
+            endpoint(2),
+            headers,
+            List.of("monitor"),
+            noting(tables.following(clock::get)),
+            new Precedents());
+    List<Object> shown = new ArrayList<>();
+    for (int second = 20; second <= 40; second++) {
+      for (long next = tables.nextChange(clock.get());
+          next <= micros(second);
+          next = tables.nextChange(next)) {
+        tables.changedAt(next).forEach(tracer::forget);
+      }
+      clock.set(micros(second));
+      Trace trace = second % 2 == 0 ? tracer.trace() : tracer.citingItsLoss();
+      shown.add(List.copyOf(trace.ways().entrySet()));
+      shown.add(List.copyOf(trace.switches()));
+      shown.add(List.of(trace.failing(), trace.reached().endings(), trace.arrivals()));
+      shown.add(tables.unclear(trace.switches(), clock.get()));
+    }
+    return shown;
+  }
+
+  private TableSource noting(TableSource tables) {
+    return new TableSource() {
+      @Override
+      public void load(List<Probe> probes) {
+        tables.load(probes);
+      }
+
+      @Override
+      public List<Entry> atHand(Probe probe) {
+        return tables.atHand(probe);
+      }
+
+      @Override
+      public SwitchTables of(String device) {
+        lookedAt.add(device);
+        return tables.of(device);
+      }
+
+      @Override
+      public SwitchClass classOf(List<String> switches, List<Probe> looks) {
+        return tables.classOf(switches, looks);
+      }
+
+      @Override
+      public void cite(Collection<String> switches) {
+        tables.cite(switches);
+      }
+    };
+  }
+
+  private static Endpoint endpoint(int rack) {
+    return new Endpoint(
+        AddressSet.of(rack(rack)),
+        List.of(),
+        List.of(Endpoint.Attachment.to("tor-" + rack)),
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty());
+  }
+
+  private void connect(String one, String other) {
+    fabric.insert(one, link(other), Source.INVENTORY);
+    fabric.insert(other, link(one), Source.INVENTORY);
+  }
+
+  private static Tuple link(String peer) {
+    return Tuple.of("link", Map.of("peer", peer), Map.of());
+  }
+
+  private void follow(ForwardingIndex index, RecordId id) {
+    index.follow(
+        id.device(),
+        List.of(fabric.history.export(id.device()).getLast()),
+        fabric.history.coverage(id.device(), StreamKind.STATE));
+  }
+
+  private ForwardingIndex indexOfAll() {
+    return ForwardingIndex.of(fabric.history, fabric.history.devices(), 0);
+  }
+}

@@ -1,0 +1,53 @@
+# Alike switches as one
+
+## The problem
+
+Every question traces 176 spines, over its window and in each replay. On five recorders at full load (0b5437b9) that was 23% of a steady question's 32 ms:
+
+| Part of tracing | Percent of a question |
+|---|--:|
+| Running the rules from an exit, for a switch and group that the index had not met | 4.1 |
+| Each switch's copy and its home's word, again for each span and each later check | 3.4 |
+| Each switch's routes | 1.1 |
+| Each switch's difference in a replay | 5.0 |
+| Other decisions, and walks of the graph | 9 |
+
+Counts from `experiments/questions` showed why. A healthy pair made 372 decisions, and a fault 380 to 1,300. The index kept an exit for each switch and group, but an agg has a group for each pod, so there are 70,000, and most questions found none of theirs.
+A third of the simple faults withdraw a rack. Those change all 176 spines, and take 15 to 116 traces.
+
+## What was built
+
+- **A class of exits** (`FanoutClasses`) holds the rules' result once for all switches with the same members, links and ports. A switch's own tables are compared with it at each use, so no record can outdate it, and the feed does nothing for it.
+  An exit that changes within the span goes the way of a node without an index. `RecordedFanout` and its chains of changes are deleted.
+- **A wide group has a model** (`EcmpGroup`): its first next hop. The tables say which others hold the same under the model's looks all through the span (`SwitchClass`). Each *row* of those in the group's order is one `Stop`.
+  Rows keep the order of the walk, and a row adds its share once for each member, so every sum has the digits that it had. `Stop.followers` is deleted.
+- **A switch that the tracer meets by name leaves its row:** one that changes, dies, is cited, is refused by a port, or is reached another way. A loop ends all rows. So only the common case has new logic.
+- **The index keeps which spines are wired alike** (`WiringClasses`), with a version for each. A record of a member, link or port clears that switch's version. Routes and filters are still looked up on each spine.
+- **A question checks a switch's copy once** (`IndexReads`), for all the spans within the first.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Compare every spine's tables with the model's in each question, and keep nothing | Built first. No gain: 28.4 ms a question before, and 28.8 after. A look into a cold table is six cache misses, about 1 µs here |
+| Keep the wiring's class until the switch records any member | No gain after 170 s: a ToR that loses a link gives every spine a new group, within every later window |
+| The same, but date the class by the tables that its looks read | Chosen |
+| Have the feed keep classes of routes too | Not built. Spines' routes are 0.15 ms of a question, and it would cost the feed a look-up for each reroute |
+| One coverage for a class | Not built. About 30 steps of an answer ask for a switch's coverage by name |
+
+## Result
+
+1,134 questions of a quarter of oncall, after 937 others to warm up. Old and new ran side by side on a loaded machine, once. All 2,071 answers are the same, byte for byte.
+
+| | Old | New |
+|---|--:|--:|
+| A healthy pair: ms; MB | 8.3; 2.6 | 6.0; 1.6 |
+| A simple fault: ms | 29.3 | 27.1 |
+| All questions: ms | 23.8 | 21.6 |
+| Tracing windows, without the harness's own work: ms a question | 2.5 | 2.0 |
+
+Part of the healthy pair's gain is the harness's: it no longer makes up a summary of each spine. The three large storms did not gain measurably.
+
+## Wrong guesses
+
+- **That deciding each spine was the cost.** It was touching each spine's memory. Skipping the decisions gained nothing until the index kept the comparison.

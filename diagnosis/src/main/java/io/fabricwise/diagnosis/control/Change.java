@@ -4,7 +4,6 @@ import io.fabricwise.model.StateRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +31,12 @@ public sealed interface Change {
     /** An edited line counts as added. */
     @Override
     public StateRecord record() {
-      return records.stream()
-          .filter(record -> record.op().adds())
-          .findFirst()
-          .orElse(records.getFirst());
+      for (int i = 0; i < records.size(); i++) {
+        if (records.get(i).op().adds()) {
+          return records.get(i);
+        }
+      }
+      return records.getFirst();
     }
 
     @Override
@@ -67,7 +68,7 @@ public sealed interface Change {
 
     @Override
     public int hashCode() {
-      return Objects.hash(app, version, earlier);
+      return (app.hashCode() * 31 + version.hashCode()) * 31 + earlier;
     }
   }
 

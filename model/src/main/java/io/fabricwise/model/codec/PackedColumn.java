@@ -40,8 +40,14 @@ final class PackedColumn {
     return count;
   }
 
+  boolean isConstant() {
+    return !golomb && width == 0;
+  }
+
   long get(int row) {
-    if (!golomb && width <= Bits.WORD) {
+    if (isConstant()) {
+      return least;
+    } else if (!golomb && width <= Bits.WORD) {
       return least + (Bits.peek(bytes, first + (long) row * width) & ((1L << width) - 1));
     } else if (decoded == null) {
       decoded = Column.read(Bits.In.atBit(bytes, start), count);

@@ -20,7 +20,8 @@ public enum HeapShare {
   SHARED_TUPLES(64, 64),
   SELECTS(16, 256),
   DESTINATIONS(32, 256),
-  RECORDS_BY_ID(32, 48);
+  RECORDS_BY_ID(32, 48),
+  QUIET_DEVICES(128, 48);
 
   private final int parts;
   private final long mostBytes;

@@ -77,7 +77,7 @@ class FedAnswersTest {
               : onTime.during(onTime.since(), Times.instant(Times.of(until) + lateMicros));
       node.followTheFeed();
       assertThat(Json.write(node.why(question, true)))
-          .isEqualTo(Json.write(new Diagnoser().why(raw, question)));
+          .isEqualTo(Json.write(new Diagnoser().why(asGiven(raw, question), question)));
     }
   }
 

@@ -8,6 +8,9 @@ import jdk.jfr.StackTrace;
 @Name("fabricwise.Words")
 @StackTrace(false)
 final class WordsEvent extends Event {
+  /** For whatever reason. */
+  int wordless;
+
   /** Their home's last frame is too old. */
   int unheard;
 

@@ -82,7 +82,8 @@ public final class LikelyReads {
   private void add(Decision hop, Predicate<Search> wanted) {
     for (Search search : hop.searches()) {
       if (wanted.test(search)) {
-        selects.add(new Read.Select(hop.device(), search.relation(), search.filter(), since, until));
+        selects.add(
+            new Read.Select(hop.device(), search.relation(), search.filter(), since, until));
       }
     }
   }

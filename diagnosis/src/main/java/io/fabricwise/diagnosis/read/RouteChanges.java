@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records behind the changes of routes that the index shows without ids. A withdrawal makes one
- * on every spine, and each question about it needs them all. They never change, so a node reads each
- * once, and reads just that moment. Safe for many threads.
+ * on every spine, and each question about it needs them all. They never change, so a node reads
+ * each once, and reads just that moment. Safe for many threads.
  */
 public final class RouteChanges {
   private static final int BYTES_EACH = 500;

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.follow;
 
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
@@ -9,6 +8,7 @@ import io.fabricwise.model.codec.Wire;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.store.Allowance;
 import java.util.Arrays;
 import java.util.List;

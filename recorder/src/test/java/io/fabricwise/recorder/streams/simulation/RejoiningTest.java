@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.simulation;
 
-import io.fabricwise.wire.StateLag;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.streams.catchup.Rejoining;
 import io.fabricwise.recorder.streams.replica.FlatBatches;
 import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.StateLag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

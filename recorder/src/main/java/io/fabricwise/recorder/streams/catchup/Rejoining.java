@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import io.fabricwise.recorder.streams.Timeouts;
+
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.StreamId;
@@ -119,13 +121,12 @@ public final class Rejoining {
         (lane, progress) -> {
           while (progress.nextShard < surveyed
               && (atOnce || isDue(lane, progress.nextShard, fetcher))) {
-            joinNext(progress, fetcher);
-          }
+            joinNext(progress, fetcher, !atOnce && fetcher.backlog(lane) > FETCHED_AHEAD); }
         });
     lanes.keySet().removeIf(lane -> shardsLeft(lane) == 0);
     if (isOver()) {
-      // A quiet stream may have been written since its survey.
-      surveyor.compareAgain();
+      // A quiet stream may be written without it until the peers have had its next ping.
+surveyor.compareAgain(2 * Timeouts.PING_EVERY);
     }
   }
 
@@ -137,11 +138,11 @@ public final class Rejoining {
             || !standing.owesState(shard));
   }
 
-  private static void joinNext(Progress progress, Fetcher fetcher) {
+  private static void joinNext(Progress progress, Fetcher fetcher, boolean farBehind) { boolean beside = farBehind && progress.nextShard % 2 == 1;
     Map<Want, Goal> wanted = progress.waiting.remove(progress.nextShard++);
     if (wanted != null) {
       progress.streams -= wanted.size();
-      wanted.forEach((want, goal) -> fetcher.want(want.peer(), want.id(), goal));
+      wanted.forEach((want, goal) -> fetcher.want(want.peer(), want.id(), goal, beside));
     }
   }
 }

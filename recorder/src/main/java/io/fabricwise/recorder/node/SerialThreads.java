@@ -1,0 +1,113 @@
+package io.fabricwise.recorder.node;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts the threads through which all recording passes ahead of the process's others, on Linux. Each
+ * needs about half of a core. A storm of questions leaves every thread less than that, and a replica
+ * that has fallen behind costs more to repair than to keep up. See journal/decisions/a-loop-with-slack.md.
+ */
+final class SerialThreads {
+  private static final Logger LOG = LoggerFactory.getLogger(SerialThreads.class);
+  private static final Path THREADS = Path.of("/proc/self/task");
+  private static final Set<String> NAMES = Set.of("streams", "sync-journal", "feed");
+
+  /** Nine times the weight of an ordinary thread. */
+  private static final int LESS_NICE = 10;
+
+  /** A thread that one of them starts inherits its niceness, until the next look. */
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
+
+  /** The scheduler's side. */
+  interface Niceness {
+    /** False if that is not allowed, or the thread has ended. */
+    boolean set(int thread, int niceness);
+  }
+
+  private final Path threads;
+  private final Niceness scheduler;
+  private final int usual;
+
+  SerialThreads(Path threads, Niceness scheduler, int usual) {
+    this.threads = threads;
+    this.scheduler = scheduler;
+    this.usual = usual;
+  }
+
+  static void putAhead() {
+    if (Files.isDirectory(THREADS)) {
+      Thread.ofPlatform().daemon().name("niceness").start(SerialThreads::keepAhead);
+    }
+  }
+
+  private static void keepAhead() {
+    try {
+      MethodHandle setPriority = setPriority();
+      var all = new SerialThreads(THREADS, (thread, niceness) -> call(setPriority, thread, niceness) == 0, Stat.of(Path.of("/proc/thread-self")).niceness());
+      while (all.look()) {
+        Thread.sleep(LOOK_EVERY);
+      }
+      LOG.info("Recording has no precedence over questions. To give it that, set LimitNICE=-10");
+    } catch (IOException | InterruptedException | RuntimeException | LinkageError failure) {
+      LOG.warn("Cannot give recording precedence over questions: {}", failure.toString());
+    }
+  }
+
+  /** False if the process may not do this. */
+  boolean look() throws IOException {
+    int ahead = Math.max(usual - LESS_NICE, -20);
+    try (DirectoryStream<Path> all = Files.newDirectoryStream(threads)) {
+      for (Path thread : all) {
+        try {
+          Stat stat = Stat.of(thread);
+          int number = Integer.parseInt(thread.getFileName().toString());
+          boolean serial = NAMES.contains(stat.name());
+          boolean refused = stat.niceness() == (serial ? usual : ahead) && !scheduler.set(number, serial ? ahead : usual);
+          if (refused && serial && Files.exists(thread)) {
+            return false;
+          }
+        } catch (IOException ended) {
+          LOG.trace("{} has ended", thread);
+        }
+      }
+    }
+    return true;
+  }
+
+  private record Stat(String name, int niceness) {
+    private static final int NICENESS_AFTER_NAME = 16;
+
+    static Stat of(Path thread) throws IOException {
+      String line = Files.readString(thread.resolve("stat"), ISO_8859_1);
+      int nameEnd = line.lastIndexOf(')');
+      return new Stat(line.substring(line.indexOf('(') + 1, nameEnd), Integer.parseInt(line.substring(nameEnd + 2).split(" ", -1)[NICENESS_AFTER_NAME]));
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle setPriority() {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow("setpriority"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  }
+
+  private static int call(MethodHandle setPriority, int thread, int niceness) {
+    try {
+      return (int) setPriority.invokeExact(/* PRIO_PROCESS */ 0, thread, niceness);
+    } catch (Throwable impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.fabricwise.recorder.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SerialThreadsTest {
+  @TempDir Path threads;
+
+  @Test
+  void theyGoAheadAndWhatTheyHaveStartedDoesNot() throws IOException {
+    thread(1, "streams", 3);
+    thread(2, "questions-1", 3);
+    thread(3, "streams-read-0", -7);
+    thread(4, "an (odd) name", 15);
+    Files.createDirectory(threads.resolve("5"));
+    Map<Integer, Integer> changed = new HashMap<>();
+
+    assertThat(new SerialThreads(threads, (thread, to) -> changed.put(thread, to) == null, 3).look()).isTrue();
+
+    assertThat(changed).isEqualTo(Map.of(1, -7, 3, 3));
+  }
+
+  @Test
+  void aProcessThatMayNotDoThisStopsTrying() throws IOException {
+    thread(1, "streams", 0);
+
+    assertThat(new SerialThreads(threads, (_, _) -> false, 0).look()).isFalse();
+  }
+
+  private void thread(int number, String name, int niceness) throws IOException {
+    Files.writeString(
+        Files.createDirectory(threads.resolve(Integer.toString(number))).resolve("stat"),
+        "%d (%s) S 1 9 9 0 -1 4194368 80 0 0 0 5 2 0 0 20 %d 140 0 77".formatted(number, name, niceness));
+  }
+}

@@ -18,3 +18,23 @@ On the tape (500,000 records and 20 million packets a second, twelve full cores)
 
 The lead is what lets one pass do: the live batches that a node keeps reach back to where the copy ends. A node that stands by also fetches 8 MiB at a time, no longer asks again while it is unpacking a reply,
 and has a fixed floor for its pace, since it no longer sees the writes that the old floor was a multiple of.
+
+## Results
+
+Single runs of the tape on twelve cores, with the node dead for about 30 s. Seconds are from when it listens, since the start itself took from 9 to 15 s with the same code, mostly touching new memory.
+
+| Code | Load during the return | State level | All level |
+|---|---|--:|--:|
+| Before | 500,000 records and 20 million packets a second, which fills the cores | Over 42: 43% was left | Over 42 |
+| Joining by shard, and large fetches | The same | 42 | 44 |
+| Packets after their state, and [cheaper rounds](a-loop-with-slack.md) | The same | 38 | 40 |
+| The same | A quarter of that, after the same absence | 17 | 18 |
+
+**The aim of 20 s from the start is missed.** With full cores the copying threads get 1.2 cores, and unsealing and indexing take about 30 core-seconds. For its first 10 s the node mostly compiles.
+With cores to spare they still took only 1.2, since each peer's one fetch was read, sent and unpacked in turn. So a node that is far behind now has two out to each peer.
+
+A pause of another node just after the return had left some streams without an acknowledgement for 5 s. With the node level by then, p99 was 67 to 149 ms.
+
+## A trap
+
+"No promise rests on it" was true for a few minutes. [W3701](../bugs/W3701-cut-off-node-hid-a-late-gap.md) then let one replica speak for a device while no coordinator lacks a vote. A coordinator that leaves a node out now says so too.

@@ -29,19 +29,25 @@ class SenderTest {
   private final Agent agent = cluster.agent(new AgentOptions());
 
   @Test
-void bothOtherReplicasInheritADeadNodesStreams() {
-  List<Device> devices = IntStream.range(0, 30).mapToObj(i -> "tor-" + i).filter(name -> FakeCluster.PLACEMENT.nodesOf(name).get(0).equals("a")).map(name -> cluster.open(agent, name)).toList();
-  cluster.kill("a");
-  cluster.run(Times.SECOND);
-  cluster.stateFrames.clear();
+  void bothOtherReplicasInheritADeadNodesStreams() {
+    List<Device> devices =
+        IntStream.range(0, 30)
+            .mapToObj(i -> "tor-" + i)
+            .filter(name -> FakeCluster.PLACEMENT.nodesOf(name).get(0).equals("a"))
+            .map(name -> cluster.open(agent, name))
+            .toList();
+    cluster.kill("a");
+    cluster.run(Times.SECOND);
+    cluster.stateFrames.clear();
 
-  devices.forEach(device -> device.insert(entry(1, 1), null));
-  cluster.run(50 * Times.MILLISECOND);
+    devices.forEach(device -> device.insert(entry(1, 1), null));
+    cluster.run(50 * Times.MILLISECOND);
 
-  assertThat(cluster.stateFrames).contains("b", "c");
-}
+    assertThat(cluster.stateFrames).contains("b", "c");
+  }
 
-@Property(tries = 40) void everythingArrivesOnceAndInOrderWhateverTheNetworkDoes(@ForAll long seed) {
+  @Property(tries = 40)
+  void everythingArrivesOnceAndInOrderWhateverTheNetworkDoes(@ForAll long seed) {
     FakeCluster lossy = new FakeCluster(seed);
     Random random = new Random(seed);
     Agent sender = lossy.agent(new AgentOptions());

@@ -1,8 +1,8 @@
 package io.fabricwise.recorder.node;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Puts the threads through which all recording passes ahead of the process's others, on Linux. Each
- * needs about half of a core. A storm of questions leaves every thread less than that, and a replica
- * that has fallen behind costs more to repair than to keep up. See journal/decisions/a-loop-with-slack.md.
+ * needs about half of a core. A storm of questions leaves every thread less than that, and a
+ * replica that has fallen behind costs more to repair than to keep up. See
+ * journal/decisions/a-loop-with-slack.md.
  */
 final class SerialThreads {
   private static final Logger LOG = LoggerFactory.getLogger(SerialThreads.class);
@@ -56,7 +57,11 @@ final class SerialThreads {
   private static void keepAhead() {
     try {
       MethodHandle setPriority = setPriority();
-      var all = new SerialThreads(THREADS, (thread, niceness) -> call(setPriority, thread, niceness) == 0, Stat.of(Path.of("/proc/thread-self")).niceness());
+      var all =
+          new SerialThreads(
+              THREADS,
+              (thread, niceness) -> call(setPriority, thread, niceness) == 0,
+              Stat.of(Path.of("/proc/thread-self")).niceness());
       while (all.look()) {
         Thread.sleep(LOOK_EVERY);
       }
@@ -75,7 +80,9 @@ final class SerialThreads {
           Stat stat = Stat.of(thread);
           int number = Integer.parseInt(thread.getFileName().toString());
           boolean serial = NAMES.contains(stat.name());
-          boolean refused = stat.niceness() == (serial ? usual : ahead) && !scheduler.set(number, serial ? ahead : usual);
+          boolean refused =
+              stat.niceness() == (serial ? usual : ahead)
+                  && !scheduler.set(number, serial ? ahead : usual);
           if (refused && serial && Files.exists(thread)) {
             return false;
           }
@@ -93,14 +100,18 @@ final class SerialThreads {
     static Stat of(Path thread) throws IOException {
       String line = Files.readString(thread.resolve("stat"), ISO_8859_1);
       int nameEnd = line.lastIndexOf(')');
-      return new Stat(line.substring(line.indexOf('(') + 1, nameEnd), Integer.parseInt(line.substring(nameEnd + 2).split(" ", -1)[NICENESS_AFTER_NAME]));
+      return new Stat(
+          line.substring(line.indexOf('(') + 1, nameEnd),
+          Integer.parseInt(line.substring(nameEnd + 2).split(" ", -1)[NICENESS_AFTER_NAME]));
     }
   }
 
   @SuppressWarnings("restricted")
   private static MethodHandle setPriority() {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow("setpriority"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("setpriority"),
+        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   }
 
   private static int call(MethodHandle setPriority, int thread, int niceness) {

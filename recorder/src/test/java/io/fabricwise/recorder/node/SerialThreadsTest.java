@@ -22,7 +22,9 @@ class SerialThreadsTest {
     Files.createDirectory(threads.resolve("5"));
     Map<Integer, Integer> changed = new HashMap<>();
 
-    assertThat(new SerialThreads(threads, (thread, to) -> changed.put(thread, to) == null, 3).look()).isTrue();
+    assertThat(
+            new SerialThreads(threads, (thread, to) -> changed.put(thread, to) == null, 3).look())
+        .isTrue();
 
     assertThat(changed).isEqualTo(Map.of(1, -7, 3, 3));
   }
@@ -37,6 +39,7 @@ class SerialThreadsTest {
   private void thread(int number, String name, int niceness) throws IOException {
     Files.writeString(
         Files.createDirectory(threads.resolve(Integer.toString(number))).resolve("stat"),
-        "%d (%s) S 1 9 9 0 -1 4194368 80 0 0 0 5 2 0 0 20 %d 140 0 77".formatted(number, name, niceness));
+        "%d (%s) S 1 9 9 0 -1 4194368 80 0 0 0 5 2 0 0 20 %d 140 0 77"
+            .formatted(number, name, niceness));
   }
 }

@@ -1,12 +1,11 @@
 package io.fabricwise.recorder.streams.catchup;
 
-import io.fabricwise.recorder.streams.Timeouts;
-
 import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.StreamId;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Timeouts;
 import io.fabricwise.recorder.streams.peers.Peers;
 import io.fabricwise.recorder.streams.peers.Readiness;
 import java.util.EnumMap;
@@ -121,12 +120,13 @@ public final class Rejoining {
         (lane, progress) -> {
           while (progress.nextShard < surveyed
               && (atOnce || isDue(lane, progress.nextShard, fetcher))) {
-            joinNext(progress, fetcher, !atOnce && fetcher.backlog(lane) > FETCHED_AHEAD); }
+            joinNext(progress, fetcher, !atOnce && fetcher.backlog(lane) > FETCHED_AHEAD);
+          }
         });
     lanes.keySet().removeIf(lane -> shardsLeft(lane) == 0);
     if (isOver()) {
       // A quiet stream may be written without it until the peers have had its next ping.
-surveyor.compareAgain(2 * Timeouts.PING_EVERY);
+      surveyor.compareAgain(2 * Timeouts.PING_EVERY);
     }
   }
 
@@ -138,7 +138,8 @@ surveyor.compareAgain(2 * Timeouts.PING_EVERY);
             || !standing.owesState(shard));
   }
 
-  private static void joinNext(Progress progress, Fetcher fetcher, boolean farBehind) { boolean beside = farBehind && progress.nextShard % 2 == 1;
+  private static void joinNext(Progress progress, Fetcher fetcher, boolean farBehind) {
+    boolean beside = farBehind && progress.nextShard % 2 == 1;
     Map<Want, Goal> wanted = progress.waiting.remove(progress.nextShard++);
     if (wanted != null) {
       progress.streams -= wanted.size();

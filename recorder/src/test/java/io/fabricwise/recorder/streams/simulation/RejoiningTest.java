@@ -66,34 +66,39 @@ class RejoiningTest extends Story {
   }
 
   @Test
-void noNodeIsTakenForLevelWhileASurveyMayYetFindWhatItWasLeftOutOf() {
- returnFarBehind(false, devices);
- save(a, second(last));
- copying = true;
+  void noNodeIsTakenForLevelWhileASurveyMayYetFindWhatItWasLeftOutOf() {
+    returnFarBehind(false, devices);
+    save(a, second(last));
+    copying = true;
 
- assertThat(time.runUntil(c.node()::keepsUp, 20 * SECOND, MILLISECOND)).isTrue();
- time.runFor(5 * SECOND);
+    assertThat(time.runUntil(c.node()::keepsUp, 20 * SECOND, MILLISECOND)).isTrue();
+    time.runFor(5 * SECOND);
 
- assertThat(b.node().isEveryNodeLevel()).isFalse();
- assertThat(time.runUntil(b.node()::isEveryNodeLevel, 20 * SECOND, MILLISECOND)).isTrue();
-}
+    assertThat(b.node().isEveryNodeLevel()).isFalse();
+    assertThat(time.runUntil(b.node()::isEveryNodeLevel, 20 * SECOND, MILLISECOND)).isTrue();
+  }
 
-@Test
-void itHasTwoFetchesOutToEachPeer() {
- returnFarBehind(false, devices);
- List<Long> askedAt = new ArrayList<>();
- cluster.network.filter = (_, to, message) -> {
-   if (to.equals(a.name) && message.hasFetch()) { askedAt.add(time.now()); }
-   return message;
- };
- cluster.network.distance = (_, _) -> 100 * MILLISECOND;
+  @Test
+  void itHasTwoFetchesOutToEachPeer() {
+    returnFarBehind(false, devices);
+    List<Long> askedAt = new ArrayList<>();
+    cluster.network.filter =
+        (_, to, message) -> {
+          if (to.equals(a.name) && message.hasFetch()) {
+            askedAt.add(time.now());
+          }
+          return message;
+        };
+    cluster.network.distance = (_, _) -> 100 * MILLISECOND;
 
- settle();
+    settle();
 
- assertThat(IntStream.range(1, askedAt.size()).mapToLong(i -> askedAt.get(i) - askedAt.get(i - 1))).anyMatch(gap -> gap < 100 * MILLISECOND);
-}
+    assertThat(
+            IntStream.range(1, askedAt.size()).mapToLong(i -> askedAt.get(i) - askedAt.get(i - 1)))
+        .anyMatch(gap -> gap < 100 * MILLISECOND);
+  }
 
-private static Batch.Builder second(String device) {
+  private static Batch.Builder second(String device) {
     return Batches.batch(device, 2, entry(2)).setClaimed(true);
   }
 

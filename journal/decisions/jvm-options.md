@@ -85,6 +85,43 @@ In one shorter run each, Parallel paused for 1.1 s and generational Shenandoah f
 This reverses [an earlier choice](room-to-measure.md). The agents live in that process, so G1's pauses count in acknowledgements: they stop it for 1% of the time, which matters once the p99 nears 100 ms.
 The launcher cannot know the scenario's size, so a small run also takes an eighth of the machine's memory, unless `-Xmx` says less.
 
+## A second look: ahead-of-time profiles, and shorter pauses
+
+**Problem.** At full load on one machine, bd8620bc's recorders spent 2.0 cores compiling and 3.4 collecting, and were stopped for 18% of the time. The aim was to halve that with options. It was missed.
+
+**Chosen.** Full-size nodes that share a machine pause with half of its cores, 16 threads for 6. That stops them for 30% less time, and costs about 0.02 cores a node.
+A node with a machine to itself already pauses with all of it.
+
+16a35627, the first 88 s at 0.7 of the load, six runs. Each run had all five sets, and the sets moved on by a node each time. Cores are a node's mean, and the ranges are over the runs.
+
+| Options | Collector's cores | Stopped, s, in each run | Compilers' cores | Other threads' cores |
+|---|--:|---|---|--:|
+| Unchanged | 0.18 | 3.4, 5.2, 4.4, 3.0, 5.7, 3.1 | 0.42 to 0.53 | 2.86 |
+| 16 threads in a pause, and still 2 to mark, chosen | 0.20 | **2.7, 4.0, 2.9, 1.9, 3.4, 2.5** | 0.47 to 0.55 | 2.96 |
+| An ahead-of-time cache, trained on this very scenario | 0.21 | 3.4, 7.1, 4.3, 2.7, 6.1, 3.4 | **0.26 to 0.39** | 2.83 |
+| Less profiling while the optimizing compiler is behind | 0.19 | 3.1, 6.0, 4.6, 2.8, 5.4, 3.0 | 0.42 to 0.53 | 2.84 |
+| Marking from 65%, and a pause goal of 500 ms | **0.15** | 3.5, 5.9, 4.1, 2.8, 4.7, 2.7 | 0.44 to 0.52 | 2.85 |
+
+The chosen node's other threads take more, probably because clients send more questions to a quicker node. No gain for the whole cluster was shown: the runs' median waits were 49 to 238 ms on the same code.
+Later marking spares 0.17 cores in all, which still does not pay for the full collection that it risked above.
+
+07b5697, the first 100 s at half the load, one run each, with all nodes alike. The host took up to 1.6 cores from the middle four, so only the ratio compares, and it roughly.
+
+| Options | Compilers' cores for each of the other threads' | Questions' cores | Wait p50, ms | The host took, cores |
+|---|--:|--:|--:|--:|
+| Unchanged, first and last | 0.165, 0.164 | 2.7, 2.5 | 36, 32 | 0.2, 0.0 |
+| A cache trained on this very scenario | 0.104 | 4.2 | 89 | 1.6 |
+| A cache trained for 45 s on 400 switches | 0.152 | 4.4 | 123 | 1.2 |
+| Questions, HTTP and JSON in the first compiler alone | 0.086 | 4.4 | 57 | 0.9 |
+| Fewer loop passes, and no type speculation | 0.167 | 3.6 | 85 | 0.6 |
+
+**The cache is not used.** Trained on the job itself it spares 0.8 cores in all, and the code runs no faster for it. No user has that before the first start.
+A rehearsal that a build could afford spared a fifth as much, for 45 s and about 165 MB. A node could record its own profile for its next start, but JDK 25 writes one only at a clean exit, and it fits one build, so neither a crash nor an upgrade would gain.
+A restarted node's catching up with a cache was not measured. `experiments/jvm-options/ahead-of-time.patch` has the trials.
+
+**Wrong guess:** that the collector's 3.4 cores were a cost to tune. Unsaturated, five nodes' collectors take 0.5 cores at half the load and 0.9 at 0.7. In the collapse, 3.9 GB stayed after each collection, which is over the
+threshold for marking, so marking never stopped and the young generation shrank. That is an effect of overload, which then feeds it.
+
 ## Not tried
 
-JDK 25's ahead-of-time cache with method profiles, which may shorten the 25 s in which a restarted node compiles. Thread priorities, which need root to be raised. A node with a machine of 8 cores to itself: the reserve is a share of the heap, and no default counts threads.
+Thread priorities, which need root to be raised. A node with a machine of 8 cores to itself: the reserve is a share of the heap, and no default counts threads.

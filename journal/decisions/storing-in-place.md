@@ -55,3 +55,30 @@ Writing the journal into recycled files would save a fifth of a sync's CPU (175 
 | The sealer waits up to 240 ms for the home's tap; a row's shape is read once; buffers are kept; devices are listed only when they change (not apart) | 145 to 176 ms a second, and 125 to 133 MB | 114 to 133, and 52 to 59 |
 
 The first state cost the five followers 170 core-seconds, on one thread each, and so reached the index up to 40 s after it was stored. Questions begin at 30 s.
+
+## Checkpoints leave the sealer's thread
+
+A checkpoint waits for four syncs, a flush of RocksDB and the deletion of up to 256 MB, every few seconds, and nothing was sealed meanwhile. A node's tails gain 105 MB a second, and have room for about 200 more.
+So two slow seconds of the disk would refuse packets, and every checkpoint had blocks of packets outlive a collection. This was found by reading, after runs in which acknowledgements stalled for 2 to 4 s on idle cores. **That it caused them is not shown.**
+
+Checkpoints now have a thread. They stop sealing only while they copy old tails forward and note the manifests. Without that, a block of packets could be sealed at a place in a file that is about to go.
+
+On the way: a manifest took its catalog first and its index second. Blocks that were copied between the two could have given it a live set beyond its catalog. The order is now the reverse. No run has shown that.
+
+## Live sets wait until they are missed
+
+At 0.7 of the load the indexers took 1.1 cores in the first 88 s, mostly for live sets. Every rack switch's first falls due 2,000 changes after its first state, so all come together, and rules out a fifth of its rows.
+
+| Option | Verdict |
+|---|---|
+| A later first one | It only moves the burst, and tests that rest on its size would stop meeting live sets |
+| A share of a core | Needs a clock, and a spine that every question reads waits behind 3,000 racks |
+| Only for streams that are read | Questions read 1,100 racks a second |
+| **When selects have read 512 replaced versions, or at three times the wait** | Chosen. It is taken once going without has cost as much |
+
+For a stream that nobody misses it in, a record is visited 1.1 times in place of 1.33. The rest of the gain in a run of four minutes is work put off: such a rack's first comes after about six.
+
+## A start
+
+Replay spent 31% of its time growing tails by halves. A tail now knows the size of its stream's last block after a start or a copy too, and that fell to between 6 and 17%. The start took 4.1 to 6.2 s either way, on three busy cores, so no gain is shown.
+Growing by an eighth just past that size took a node's tails from 371 MB to 309.

@@ -65,18 +65,20 @@ Checkpoints now have a thread. They stop sealing only while they copy old tails 
 
 On the way: a manifest took its catalog first and its index second. Blocks that were copied between the two could have given it a live set beyond its catalog. The order is now the reverse. No run has shown that.
 
-## Live sets wait until they are missed
+## Live sets and merges wait until they are missed
 
 At 0.7 of the load the indexers took 1.1 cores in the first 88 s, mostly for live sets. Every rack switch's first falls due 2,000 changes after its first state, so all come together, and rules out a fifth of its rows.
+Their first merges come together too, at 16,384 rows: on five machines that took 2.7 cores through the storm at the pause, and 92% of one indexer's thread.
 
 | Option | Verdict |
 |---|---|
 | A later first one | It only moves the burst, and tests that rest on its size would stop meeting live sets |
 | A share of a core | Needs a clock, and a spine that every question reads waits behind 3,000 racks |
 | Only for streams that are read | Questions read 1,100 racks a second |
-| **When selects have read 512 replaced versions, or at three times the wait** | Chosen. It is taken once going without has cost as much |
+| **When selects have read 512 replaced versions or searched 512 runs, or else after a wait that differs from stream to stream** | Chosen. It is taken once going without has cost as much |
 
-For a stream that nobody misses it in, a record is visited 1.1 times in place of 1.33. The rest of the gain in a run of four minutes is work put off: such a rack's first comes after about six.
+For a stream that nobody misses it in, a record is visited about 1.13 times in place of 1.33. **The rest of the gain in a run of four minutes is work put off, and spread:** such a rack's first live set comes after three to six minutes, and its first merge after three to thirteen.
+A select of it searches up to 23 runs of a level, where it searched up to 7.
 
 ## A start
 

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +11,7 @@ import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
@@ -68,6 +70,30 @@ class BackgroundWorkTest {
 
       write(stream, 24 * 1024);
       await().until(() -> stream.index().latestLiveSet() == stream.length());
+    }
+  }
+
+  @Test
+  void mergesThatFallDueTogetherAreSpreadUnlessSelectsMissThem() throws IOException {
+    try (StoreRig rig = new StoreRig(folder)) {
+      rig.restartWithRareCheckpoints();
+      List<StoredStream> streams = new ArrayList<>();
+      for (int tor = 0; tor < 8; tor++) {
+        streams.add((StoredStream) rig.store.create(new StreamId("tor-" + tor, 1, ID.kind()), 1));
+        write(streams.getLast(), 8 * 2048);
+        await().until(() -> streams.getLast().catalog().length() == 8 * 2048);
+      }
+      // With no sealed rows no live set is due, so these tell of merges alone.
+      await().until(() -> streams.stream().noneMatch(it -> it.index().needsMaintenance(0, false)));
+      assertThat(streams).filteredOn(it -> it.index().needsMaintenance(0, true)).hasSizeGreaterThan(4);
+
+      for (int i = 0; i < 64 * streams.size(); i++) {
+        KeyFilter key = KeyFilter.ALL.where("key", Value.of(7));
+        var select = new Read.Select("tor-" + i % streams.size(), "entry", key, 1, 8 * 2048);
+        assertThat(rig.history().read(select).items()).isNotEmpty();
+      }
+
+      await().until(() -> streams.stream().noneMatch(it -> it.index().needsMaintenance(0, true)));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.store;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +16,7 @@ import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -85,7 +85,9 @@ class BackgroundWorkTest {
       }
       // With no sealed rows no live set is due, so these tell of merges alone.
       await().until(() -> streams.stream().noneMatch(it -> it.index().needsMaintenance(0, false)));
-      assertThat(streams).filteredOn(it -> it.index().needsMaintenance(0, true)).hasSizeGreaterThan(4);
+      assertThat(streams)
+          .filteredOn(it -> it.index().needsMaintenance(0, true))
+          .hasSizeGreaterThan(4);
 
       for (int i = 0; i < 64 * streams.size(); i++) {
         KeyFilter key = KeyFilter.ALL.where("key", Value.of(7));

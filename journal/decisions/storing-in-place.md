@@ -80,6 +80,11 @@ Their first merges come together too, at 16,384 rows: on five machines that took
 For a stream that nobody misses it in, a record is visited about 1.13 times in place of 1.33. **The rest of the gain in a run of four minutes is work put off, and spread:** such a rack's first live set comes after three to six minutes, and its first merge after three to thirteen.
 A select of it searches up to 23 runs of a level, where it searched up to 7.
 
+## A mistake
+
+I let a stream keep an array of up to 8 MB, for a controller that the load turned out not to have. After a replay a quiet stream then kept its backlog's array, and the journal is kept by the size of the tails.
+`DiskFaultTest` failed 5 times in 16, with 848 KB of journal in place of 72. No array is kept after a backlog now, and a checkpoint first seals what is due, as it did when both shared a thread.
+
 ## A start
 
 Replay spent 31% of its time growing tails by halves. A tail now knows the size of its stream's last block after a start or a copy too, and that fell to between 6 and 17%. The start took 4.1 to 6.2 s either way, on three busy cores, so no gain is shown.

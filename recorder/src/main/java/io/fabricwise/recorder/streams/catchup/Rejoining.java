@@ -79,9 +79,10 @@ public final class Rejoining {
     return progress == null ? 0 : host.map().shards().size() - progress.nextShard;
   }
 
+  /** None while there is nobody to copy from. */
   int waitingStreams(Lane lane) {
     Progress progress = lanes.get(lane);
-    return progress == null ? 0 : progress.streams;
+    return progress == null || neighbours.stream().noneMatch(peers::isUp) ? 0 : progress.streams;
   }
 
   boolean hasJoined(StreamId id) {

@@ -16,6 +16,7 @@ import io.fabricwise.wire.peer.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -192,6 +193,18 @@ class ReturningNodeTest extends Story {
 
     assertThat(device.acknowledgedSeq()).isEqualTo(device.lastSeq());
     assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void norBeforeItHasHeardItsPeers() {
+    a.kill();
+    cluster.network.filter = (_, to, message) -> to.equals(a.name) ? null : message;
+    a.start();
+    CompletableFuture<FrameReply> probed = new CompletableFuture<>();
+
+    cluster.send(a.name, this, Batches.frame(List.of()), probed::complete);
+
+    assertThat(outcome(probed).getStandingBy()).isTrue();
   }
 
   @Test

@@ -54,6 +54,34 @@ class RejoiningTest extends Story {
   }
 
   @Test
+  void soIsOneThatHasLaggedAndMissedTheWritesOfManyStreams() {
+    cluster.network.filter =
+        (_, to, message) -> to.equals(c.name) && carriesEntries(message) ? null : message;
+    for (int seq = 1; seq <= 8; seq++) {
+      int next = seq;
+      List<Batch> batches =
+          devices.stream()
+              .map(
+                  each ->
+                      Batches.batch(each, next, entry(next)).setBegan(T).setClaimed(true).build())
+              .toList();
+      assertThat(outcome(a.node().append(Batches.frame(batches))).getRefusalsList()).isEmpty();
+      time.runFor(400 * MILLISECOND);
+    }
+    watchProposals();
+    time.runFor(4 * SECOND);
+    proposedToIt.clear();
+
+    save(a, Batches.batch(first, 9, entry(9)).setClaimed(true));
+    save(a, Batches.batch(last, 9, entry(9)).setClaimed(true));
+
+    assertThat(proposedToIt).containsExactly(first);
+    copying = true;
+    settle();
+    assertThat(confirmedOnIt(last)).isEqualTo(9);
+  }
+
+  @Test
   void whileAThirdIsDownWritesGoOn() {
     returnFarBehind(false, devices);
     b.kill();
@@ -128,6 +156,13 @@ class RejoiningTest extends Story {
     List<Batch> batches =
         missed.stream().map(each -> Batches.batch(each, 1, entry(1)).build()).toList();
     assertThat(outcome(a.node().append(Batches.frame(batches))).getRefusalsList()).isEmpty();
+    watchProposals();
+    c.resume();
+    c.start();
+    time.runFor(3 * SECOND);
+  }
+
+  private void watchProposals() {
     cluster.network.filter =
         (_, to, message) -> {
           if (to.equals(c.name) && message.hasPropose()) {
@@ -135,8 +170,5 @@ class RejoiningTest extends Story {
           }
           return to.equals(c.name) && message.hasCopies() && !copying ? null : message;
         };
-    c.resume();
-    c.start();
-    time.runFor(3 * SECOND);
   }
 }

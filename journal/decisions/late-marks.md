@@ -56,6 +56,14 @@ For 20 s the witness did its work. Then [no node was a home any more](../bugs/C4
 - While every core is taken, a node begins only twice as many as may compute. A question that waits for a peer lends its core, but takes it back without asking, so they had waited for 32 cores' worth.
 - Tables were not read into memory while changes were delayed by 60 ms, which at full load is always. So the control plane was read from the store just when that hurt. Only late recording holds that back now.
 
+## Checks that never ended
+
+On five recorders at fad43ac6, some streams stood still for minutes after a node was killed. Questions then spent 1.2 to 22 s each in checks, held every thread, and 9,515 were refused.
+
+- A device counted as live only while its home's word stood. Without one, its old mark was checked on the replication thread. It now stays live, so its replicas are compared instead.
+- Counts for which one replica would not vouch were checked at once, in 0.04 rounds a question with all well. The other replicas are now asked first.
+- A question that has waited 250 ms for one round gives up its place. A node has 16 more threads for those.
+
 ## What it gains
 
 `FedAnswersTest`, with the real feed and index, and a home that lacks state. All answers equal those from the raw records.

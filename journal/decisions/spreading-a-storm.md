@@ -20,6 +20,11 @@ But the client does not ask again, beyond one more node, and only 297 questions 
 
 Busy nodes are spared for 300 ms because recorders stop for 100 to 200 ms to collect garbage. Moving 32 questions at each such pause would add a third to a storm's work, and they would only wait in another queue.
 
+## Copies that nobody waited for
+
+With all well, five recorders worked on 8,560 requests for 6,840 questions. One machine was slower, and by the code a node that is overtaken even once owes a copy, and is sent one every 20 ms until it is timely.
+It now owes them only after two lapses in a row, and rests four times as long as a copy that was late took. How many of the 1,720 were such copies, and how many were hedges, was not recorded.
+
 ## Not chosen
 
 | Option | Why not |

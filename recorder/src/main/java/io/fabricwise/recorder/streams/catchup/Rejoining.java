@@ -134,7 +134,10 @@ public final class Rejoining {
       return;
     }
     boolean atOnce = ending || neighbours.isEmpty() || (host.now() >= endsAt && missing.isEmpty());
-    if (!atOnce && !missing.isEmpty() && fetcher.backlog(Lane.STATE) > Readiness.FAR_BEHIND && Priority.PACKETS.givesWayAt(peers.rounds().delayMicros())) {
+    if (!atOnce
+        && !missing.isEmpty()
+        && fetcher.backlog(Lane.STATE) > Readiness.FAR_BEHIND
+        && Priority.PACKETS.givesWayAt(peers.rounds().delayMicros())) {
       // The shards that wait for its vote come before those that have two others.
       return;
     }

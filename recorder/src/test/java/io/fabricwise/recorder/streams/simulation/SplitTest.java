@@ -184,11 +184,18 @@ class SplitTest extends Story {
   }
 
   @Test
-  void noRestartEndsWhatADrainedNodeHasToReportButEmptyingItDoes() { split(2, 5, true);
-// The new node takes whichever version reaches it first, and would have b's to report too.
-cluster.network.filter = (from, _, message) -> from.equals(b.name) && message.hasCopies() && shown(cluster.machines.getLast()).isEmpty() ? null : message;
-drain(b);
-assertThat(shown(cluster.machines.getLast())).isEqualTo(shown(c));
+  void noRestartEndsWhatADrainedNodeHasToReportButEmptyingItDoes() {
+    split(2, 5, true);
+    // The new node takes whichever version reaches it first, and would have b's to report too.
+    cluster.network.filter =
+        (from, _, message) ->
+            from.equals(b.name)
+                    && message.hasCopies()
+                    && shown(cluster.machines.getLast()).isEmpty()
+                ? null
+                : message;
+    drain(b);
+    assertThat(shown(cluster.machines.getLast())).isEqualTo(shown(c));
 
     for (Machine restarted : List.of(b, a, c, b)) {
       restarted.kill();

@@ -51,6 +51,12 @@ A switch's delay is 200 ms on average, so they are nearly always still ahead. On
 At full load the simulator's threads had each got a third of a core, like the recorders' ninety others. Its steps were up to 10 s late, and lock holders lost their cores.
 The simulator stands for other machines, which busy recorders could not slow down. So above 10 million packets a second, the recorders that a run starts are 10 nicer than it. That makes nothing easier for them.
 
+Without that, as beside a cluster that it is given, it still falls behind. On 20 cores with 170 other runnable threads, eight senders got 1.1 cores between them. So there are sixteen, of which thirteen usually rest.
+
+## The askers
+
+Their process took 0.4 to 1.1 cores in full runs, much of it compiling and shaking hands in overload. Keeping it to the first compiler made it dearer: 0.4 cores against 0.2, at 100 questions a second on a small fabric, one run each. It is unchanged.
+
 ## Were drops lost when trains were first replayed?
 
 No. A census had shown [3 to 7% fewer dropped packets](../runs/feed-and-returns-under-faults.md). Trains' sizes have a long tail, and the sum of a few thousand varies by that much from run to run.

@@ -62,9 +62,7 @@ final class Samples {
     network = playback.simulation.network;
     random = new Random(playback.simulation.plan.scenario().seed() + hosts.here());
     hosts.serve(RECORD, _ -> any(network.reporters()).flatMap(this::latest).stream().toList());
-    hosts.serve(
-        PACKET,
-        _ -> any(playback.simulation.traffic.senders()).flatMap(Sender::sample).stream().toList());
+    hosts.serve(PACKET, _ -> playback.simulation.traffic.sample(random).stream().toList());
     hosts.serve(IS_SAVED, id -> requireNonNull(writers.get(id)).acknowledgedSeq() >= id.seq());
     hosts.serve(SILENT, this::ownSilentSince);
     hosts.serve(

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * together go in one call.
  */
 final class Endings implements Trains {
+  private static final int CALLS_FOR_A_SAMPLE = 31;
+
   private final DataPlane network;
   private final Journey[] journeys;
   private final @Nullable CodedTrains tape;
@@ -29,6 +31,7 @@ final class Endings implements Trains {
   private long sentAt;
   private long start;
 
+  private long calls;
   private long ended;
   private volatile long offered;
   private volatile Sender.@Nullable Sample sample;
@@ -44,7 +47,9 @@ final class Endings implements Trains {
 
   void add(Journey journey, Train train, long sentAt) {
     device(journey.lastSwitch()).ended(sentAt, journey, train);
-    takeSample(journey, train, 0);
+    if (ended == offered) {
+      takeSample(journey, train, 0);
+    }
     ended += train.size();
   }
 
@@ -64,9 +69,13 @@ final class Endings implements Trains {
   void flush() {
     if (size > 0) {
       device(lastSwitch).ended(sentAt, this);
-      takeSample(journeys[flows[0]], requireNonNull(tape).original(places[0]), start);
+      CodedTrains trains = requireNonNull(tape);
+      if (calls++ % CALLS_FOR_A_SAMPLE == 0) {
+        int any = places[0] % size;
+        takeSample(journeys[flows[any]], trains.original(places[any]), start);
+      }
       for (int i = 0; i < size; i++) {
-        ended += tape.packets(places[i]);
+        ended += trains.packets(places[i]);
       }
       size = 0;
     }
@@ -76,12 +85,9 @@ final class Endings implements Trains {
     return network.at(number).reporter().device();
   }
 
-  /** One for each time that it publishes. */
   private void takeSample(Journey journey, Train train, long laterMicros) {
-    if (ended == offered) {
-      int last = train.size() - 1;
-      sample = new Sender.Sample(journey.pair(), train.lastTime() + laterMicros, train.ipId(last));
-    }
+    int ipId = train.ipId(train.size() - 1);
+    sample = new Sender.Sample(journey.pair(), train.lastTime() + laterMicros, ipId);
   }
 
   void publish() {

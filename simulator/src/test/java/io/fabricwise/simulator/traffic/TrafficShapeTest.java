@@ -89,8 +89,8 @@ class TrafficShapeTest {
       var network = new DataPlane(plan.fabric(), agents, _ -> false);
       new Controllers(scenario, plan.fabric(), network).load();
       List<Callable<Sender>> sending = new ArrayList<>();
-      for (Sender sender :
-          new TrafficSource(scenario, network, plan.activePairs(), Map.of(), 4).senders()) {
+      var traffic = new TrafficSource(scenario, network, plan.activePairs(), Map.of(), 4);
+      for (Sender sender : traffic.senders()) {
         sending.add(
             () -> {
               while (sender.send(seconds, start) > 0) {
@@ -103,12 +103,24 @@ class TrafficShapeTest {
       for (Future<Sender> done : threads.invokeAll(sending)) {
         assertThat(done.get().offered()).isNotNegative();
       }
+      assertThat(traffic.sample(random)).isPresent();
+
+      // Only one goes on, and the others' last packets are no sample of the present.
+      Sender last = traffic.senders().getLast();
+      for (int second = 2; second < 12; second += 2) {
+        long now = start + second * Times.SECOND;
+        while (last.send(seconds + 0.05 + second * 0.005, now) > 0) {
+          // As above.
+        }
+        assertThat(traffic.sample(random).orElseThrow().time()).isGreaterThanOrEqualTo(now);
+      }
+      last.finish();
       assertThat(agent.flush(Duration.ofMinutes(5))).isTrue();
     }
 
     assertThat(delivered).isEqualTo(sent).hasSize(1000);
     double all = sent.values().stream().mapToLong(Long::longValue).sum();
-    assertThat(all / seconds / perSecond).isCloseTo(1, within(0.015));
+    assertThat(all / (seconds + 0.055) / perSecond).isCloseTo(1, within(0.015));
     var shareOfRank = Zipf.shares(1000, zipf);
     // Trains' sizes have a long tail, so ranks are judged in groups of thousands of trains.
     for (int first = 0, end = 1; first < 1000; first = end, end = Math.min(1000, 2 * end)) {

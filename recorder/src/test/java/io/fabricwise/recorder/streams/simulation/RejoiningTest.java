@@ -9,6 +9,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.streams.catchup.Rejoining;
 import io.fabricwise.recorder.streams.replica.FlatBatches;
 import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.StateLag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +44,15 @@ class RejoiningTest extends Story {
     assertThat(confirmedOnIt(last)).isEqualTo(2);
   }
 
+  /** C4300. Under overload every node is soon taken for down, and none gets level again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itCanStillTellOfItsDevicesUnlessItHasRestarted(boolean paused) {
+    returnFarBehind(paused, devices);
+
+    assertThat(c.node().stateLag()).isEqualTo(paused ? StateLag.LAG_MUCH : StateLag.LAG_RETURNING);
+  }
+
   @Test
   void whileAThirdIsDownWritesGoOn() {
     returnFarBehind(false, devices);
@@ -63,6 +73,39 @@ class RejoiningTest extends Story {
     assertThat(time.runUntil(c.node()::keepsUp, 20 * SECOND, MILLISECOND)).isTrue();
 
     assertThat(confirmedOnIt(last)).isEqualTo(1);
+  }
+
+  @Test
+  void noNodeIsTakenForLevelWhileASurveyMayYetFindWhatItWasLeftOutOf() {
+    returnFarBehind(false, devices);
+    save(a, second(last));
+    copying = true;
+
+    assertThat(time.runUntil(c.node()::keepsUp, 20 * SECOND, MILLISECOND)).isTrue();
+    time.runFor(5 * SECOND);
+
+    assertThat(b.node().isEveryNodeLevel()).isFalse();
+    assertThat(time.runUntil(b.node()::isEveryNodeLevel, 20 * SECOND, MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void itHasTwoFetchesOutToEachPeer() {
+    returnFarBehind(false, devices);
+    List<Long> askedAt = new ArrayList<>();
+    cluster.network.filter =
+        (_, to, message) -> {
+          if (to.equals(a.name) && message.hasFetch()) {
+            askedAt.add(time.now());
+          }
+          return message;
+        };
+    cluster.network.distance = (_, _) -> 100 * MILLISECOND;
+
+    settle();
+
+    assertThat(
+            IntStream.range(1, askedAt.size()).mapToLong(i -> askedAt.get(i) - askedAt.get(i - 1)))
+        .anyMatch(gap -> gap < 100 * MILLISECOND);
   }
 
   private static Batch.Builder second(String device) {

@@ -53,9 +53,18 @@ The simulator stands for other machines, which busy recorders could not slow dow
 
 Without that, as beside a cluster that it is given, it still falls behind. On 20 cores with 170 other runnable threads, eight senders got 1.1 cores between them. So there are sixteen, of which thirteen usually rest.
 
+## One real switch gains nothing that shows
+
+`AgentBenchmark`, old and new in turn, on busy cores: 41, 51, 64 and 46 ns a packet before, and 42, 44, 40 and 78 after; 211, 233 and 222 ns a change before, and 219, 311 and 240 after.
+Its data is in the cache, and its packets are not replayed. The goal of 20 ns a packet is missed.
+
 ## The askers
 
 Their process took 0.4 to 1.1 cores in full runs, much of it compiling and shaking hands in overload. Keeping it to the first compiler made it dearer: 0.4 cores against 0.2, at 100 questions a second on a small fabric, one run each. It is unchanged.
+
+## A sampler that resting threads would have blunted
+
+The run checks packets that it samples from a sender picked at random. Once most senders rested, most samples would have been the same few packets of the lead-in. A sender is now picked as often as it has sent.
 
 ## Were drops lost when trains were first replayed?
 

@@ -109,7 +109,7 @@ class TrafficShapeTest {
       Sender last = traffic.senders().getLast();
       for (int second = 2; second < 12; second += 2) {
         long now = start + second * Times.SECOND;
-        while (last.send(seconds + 0.05 + second * 0.005, now) > 0) {
+        while (last.send(seconds + 0.05 + second * 0.05, now) > 0) {
           // As above.
         }
         assertThat(traffic.sample(random).orElseThrow().time()).isGreaterThanOrEqualTo(now);
@@ -120,7 +120,7 @@ class TrafficShapeTest {
 
     assertThat(delivered).isEqualTo(sent).hasSize(1000);
     double all = sent.values().stream().mapToLong(Long::longValue).sum();
-    assertThat(all / (seconds + 0.055) / perSecond).isCloseTo(1, within(0.015));
+    assertThat(all / (seconds + 0.5) / perSecond).isCloseTo(1, within(0.015));
     var shareOfRank = Zipf.shares(1000, zipf);
     // Trains' sizes have a long tail, so ranks are judged in groups of thousands of trains.
     for (int first = 0, end = 1; first < 1000; first = end, end = Math.min(1000, 2 * end)) {

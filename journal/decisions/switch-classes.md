@@ -23,6 +23,7 @@ A third of the simple faults withdraw a rack. Those change all 176 spines, and t
   Rows keep the order of the walk, and a row adds its share once for each member, so every sum has the digits that it had. `Stop.followers` is deleted.
 - **A switch that the tracer meets by name leaves its row:** one that changes, dies, is cited, is refused by a port, or is reached another way. A loop ends all rows. So only the common case has new logic.
 - **The index keeps which spines are wired alike** (`WiringClasses`), with a version for each. A record of a member, link or port clears that switch's version. Routes and filters are still looked up on each spine.
+- **A group waits one batch for members whose marks have to be read.** Otherwise a home that is a little late would have each of its spines run the rules on guesses.
 - **A question checks a switch's copy once** (`IndexReads`), for all the spans within the first.
 
 ## Options
@@ -48,6 +49,41 @@ A third of the simple faults withdraw a rack. Those change all 176 spines, and t
 
 Part of the healthy pair's gain is the harness's: it no longer makes up a summary of each spine. The three large storms did not gain measurably.
 
+## Replays
+
+A replay's class is the record's, without the switches whose tables it alters. Where no rule can alter them, no member is looked at. Otherwise each member is still checked against a model (`Likeness`). Two changes made that cheaper:
+
+- **One difference for a switch's routes.** The rules look at the pinned table, at the main one, and then at all routes, and each look was replayed. The last now serves all three.
+- **A field that no rule reads** no longer tells switches apart. `switch(S, _, _, _)` had made a model for each role and band.
+
+Together they took tracing in replays from 9.6% of a question to 8.0%, on 1,267 questions of which 350 are the storms'. They were not measured apart. All answers were the same.
+Half of what is left is the first look-up of each spine's rows: its `switch` tuple, its `override`, and its recorded route.
+
+**Reading each relation once for a class was not built.** A replay notes each look-up, and a pending change counts only if one of those finds it. A wide look-up would count other switches' changes, and so alter answers.
+It would have saved under 3% of a question. `Statements.through` still reads `applied` on each spine, 2% of a question: the index does not hold statements, and 6,000 a second would make the feed dearer.
+
+## The feed's calls
+
+`experiments/storing/FeedTheIndex.java` gives one of 6,000 switches four tags, and in one call of four a route of its own. These are ns a call, in four rounds of one process each, on a loaded machine. They include building the records.
+
+| Names of own routes on a switch | Before | After |
+|---|---|---|
+| 4 | 3,969, 2,705, 4,017, 4,247 | 3,102, 3,054, 2,447, 2,820 |
+| 100 | 4,511, 3,147, 4,353, 5,647 | 2,904, 2,632, 2,859, 3,066 |
+
+A call no longer goes through the map's `compute`, nor adds up the tables that it did not touch. A shared route that a switch has in a page skips the filter of own names, which a hundred names fill. An own route is searched for once, not twice.
+
+## What is left
+
+The aims were 1 ms for a window, 1 ms for replays and 3 ms for a healthy pair. **All are missed, by about half.** A question's work still grows with the spines:
+
+- Each spine costs a look at its copy, its home's word and its route: about 0.5 ms a question.
+- A spine that changes within the span is decided alone, and each step of a rollout walks the graph. A withdrawal changes them all.
+- If a group's first switch changes within the span, its group has no rows.
+
+The rest of a window is the dozen other switches. No part of that is over a fifth.
+
 ## Wrong guesses
 
 - **That deciding each spine was the cost.** It was touching each spine's memory. Skipping the decisions gained nothing until the index kept the comparison.
+- **That replaying three looks cost three times one.** The second and third found their reads made.

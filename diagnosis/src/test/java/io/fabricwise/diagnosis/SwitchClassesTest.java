@@ -88,6 +88,17 @@ class SwitchClassesTest {
   }
 
   @Test
+  void spinesWhoseMarksHaveToBeReadStillJoinOneWhoseMarkIsKnown() {
+    fabric.through(60);
+
+    sweep(indexOfAll(), "spine-0-0", "spine-0-3");
+
+    assertThat(lookedAt)
+        .filteredOn(it -> it.startsWith("spine"))
+        .containsExactly("spine-0-0", "spine-1-0");
+  }
+
+  @Test
   void aClassThatIsKeptLosesASpineThatIsWiredAnew() {
     fabric.through(12);
     ForwardingIndex index = indexOfAll();
@@ -124,7 +135,7 @@ class SwitchClassesTest {
 
     // The second time, the index has its classes.
     assertThat(sweep(index)).isEqualTo(raw);
-    assertThat(sweep(index)).isEqualTo(raw);
+    assertThat(sweep(index, "spine-0-0", "spine-1-5")).isEqualTo(raw);
     assertThat(Json.write(new Diagnoser(index).why(history, WHY)))
         .isEqualTo(Json.write(new Diagnoser().why(history, WHY)));
   }
@@ -174,12 +185,13 @@ class SwitchClassesTest {
   }
 
   /** All that one tracer shows, second by second. Every other trace cites its loss. */
-  private List<Object> sweep(TableIndex index) {
+  private List<Object> sweep(TableIndex index, String... marked) {
     Marks marks =
         new Marks(
             fabric.history,
             IndexReads.of(index, WHY, fabric.history.now()),
             new StrayAttachments());
+    var _ = marks.including(List.of(marked), micros(40));
     HeaderSpace headers = HeaderSpace.all(AddressSet.of(rack(0)), AddressSet.of(rack(2)));
     RecordedTables tables =
         new RecordedTables(marks, headers, List.<Inventory.Monitor>of(), micros(20), micros(40));
@@ -225,6 +237,11 @@ class SwitchClassesTest {
       public SwitchTables of(String device) {
         lookedAt.add(device);
         return tables.of(device);
+      }
+
+      @Override
+      public List<String> unread(List<String> switches) {
+        return tables.unread(switches);
       }
 
       @Override

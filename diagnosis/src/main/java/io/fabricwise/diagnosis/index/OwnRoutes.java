@@ -77,18 +77,16 @@ final class OwnRoutes {
     return (names & nameBit(nameHash)) != 0;
   }
 
-  boolean holds(Tuple route) {
-    return names != 0 && mayHold(nameHash(route)) && latest(route) >= 0;
-  }
-
   boolean hasRoomFor(Tuple route) {
     return size < MOST_VERSIONS && route.prefix("dst").length() <= Long.SIZE;
   }
 
-  /** The route has no remarks. */
-  void add(Tuple route, boolean adds, long time) {
+  /**
+   * @param route has no remarks
+   * @param last its key's {@link #latest} version
+   */
+  void add(Tuple route, int last, boolean adds, long time) {
     lastWritten = time;
-    int last = latest(route);
     Tuple pattern = withDestination(route, Prefix.ANY_V4);
     boolean wasLive = last >= 0 && adds(last);
     if (adds ? wasLive && patterns[last].equals(pattern) : !wasLive) {
@@ -116,10 +114,13 @@ final class OwnRoutes {
   }
 
   /** The last version of the route's key, or -1. */
-  private int latest(Tuple route) {
-    Prefix dst = route.prefix("dst");
+  int latest(Tuple route) {
+    if (names == 0 || !mayHold(nameHash(route))) {
+      return -1;
+    }
+    long address = route.prefix("dst").high();
     for (int i = size - 1; i >= 0; i--) {
-      if (addresses[i] == dst.high() && route(i).key().equals(route.key())) {
+      if (addresses[i] == address && route(i).key().equals(route.key())) {
         return i;
       }
     }

@@ -27,6 +27,7 @@ final class SteadyClasses {
   private final Function<String, RecordedDevice> devices;
   private final long since;
   private final long until;
+  private final Map<List<String>, List<RecordedDevice>> groups = new HashMap<>();
   private final Map<Asked, Optional<SwitchClass>> known = new HashMap<>();
 
   /**
@@ -36,6 +37,20 @@ final class SteadyClasses {
     this.devices = devices;
     this.since = since;
     this.until = until;
+  }
+
+  /** Those of which nothing is known yet, if the index has the first. Their homes may be late. */
+  List<String> unread(List<String> switches) {
+    return groups.containsKey(switches) || devices.apply(switches.getFirst()).indexed == null
+        ? List.of()
+        : devicesOf(switches).stream()
+            .filter(it -> it.coverage == null)
+            .map(it -> it.name)
+            .toList();
+  }
+
+  private List<RecordedDevice> devicesOf(List<String> switches) {
+    return groups.computeIfAbsent(switches, _ -> switches.stream().map(devices).toList());
   }
 
   /** That of the first switch; null if its own tables change. */
@@ -57,13 +72,9 @@ final class SteadyClasses {
         || model.stream().flatMap(List::stream).anyMatch(it -> EntryCheck.isUnusual(it.tuple()))) {
       return null;
     }
-    List<RecordedDevice> all = new ArrayList<>(switches.size());
+    List<RecordedDevice> all = devicesOf(switches);
     List<TableIndex.@Nullable Device> copies = new ArrayList<>(switches.size());
-    for (String name : switches) {
-      RecordedDevice device = devices.apply(name);
-      all.add(device);
-      copies.add(device.indexed == null ? null : device.indexed.tables());
-    }
+    all.forEach(it -> copies.add(it.indexed == null ? null : it.indexed.tables()));
     List<@Nullable List<List<Entry>>> wired =
         first.indexed.tables().wiredAlike(copies, wiring, since);
     Counterparts entries = new Counterparts(model);

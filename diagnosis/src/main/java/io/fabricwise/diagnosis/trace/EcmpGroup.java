@@ -39,6 +39,9 @@ final class EcmpGroup {
   /** False if the switches have to be decided one by one. */
   boolean mayHaveRows;
 
+  /** Whether it is split only after the next batch of reads. */
+  boolean awaitsMembers;
+
   /** The number of the last search that came here. */
   int search;
 

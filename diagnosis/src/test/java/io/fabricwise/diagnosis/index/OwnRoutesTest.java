@@ -102,6 +102,24 @@ class OwnRoutesTest {
     }
   }
 
+  @Test
+  void aSharedRouteTakesTheShortWayOnASwitchWithManyOfItsOwn() {
+    RouteTable first = new RouteTable(dictionary, shared, 1);
+    RouteTable second = new RouteTable(dictionary, shared, 1);
+    Tuple route = route(PREFIXES.getFirst(), "routing", 0, 0);
+    first.add(record("first", Op.INSERT, route), 1);
+    second.add(record("second", Op.INSERT, route), 1);
+    for (int line = 0; line < 1000; line++) {
+      second.add(record("second", Op.INSERT, route(PREFIXES.get(2), "te.conf:" + line, 0, 0)), 2);
+    }
+    int name = OwnRoutes.nameHash(route);
+    int slot = dictionary.find(route).number;
+
+    assertThat(second.addShared(name, slot, RouteDictionary.ABSENT, 3)).isTrue();
+    // The first switch has this key as its own.
+    assertThat(first.addShared(name, slot, RouteDictionary.ABSENT, 3)).isFalse();
+  }
+
   private RouteTable copyOf(RouteTable table) {
     var snapshot = new Snapshot.Writer(dictionary);
     table.write(snapshot);

@@ -57,6 +57,7 @@ A replay's class is the record's, without the switches whose tables it alters. W
 - **A field that no rule reads** no longer tells switches apart. `switch(S, _, _, _)` had made a model for each role and band.
 
 Together they took tracing in replays from 9.6% of a question to 8.0%, on 1,267 questions of which 350 are the storms'. They were not measured apart. All answers were the same.
+With the wait for members, the pinned questions make 0.3 to 0.9% more rounds, having nothing in memory. The harness made no more.
 Half of what is left is the first look-up of each spine's rows: its `switch` tuple, its `override`, and its recorded route.
 
 **Reading each relation once for a class was not built.** A replay notes each look-up, and a pending change counts only if one of those finds it. A wide look-up would count other switches' changes, and so alter answers.

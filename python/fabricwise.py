@@ -60,7 +60,7 @@ class Device:
     def __init__(self, recorder: Recorder, name: str, counts: bool) -> None:
         self.name = name
         self._recorder = recorder
-        self._time = _now()
+        self._began = self._time = _now()
         self.incarnation = self._time // 1000
         self._counts = counts
         self._seq = 0
@@ -108,7 +108,7 @@ class Device:
         second = int(sent_at) * _SECOND
         if not self._counts:
             raise ValueError(f"{self.name} was opened without counts=True")
-        if not self.incarnation * 1000 - _SECOND < second <= _now() + _SECOND:
+        if not self._began - _SECOND < second <= _now() + _SECOND:
             raise ValueError(f"sent_at is {sent_at}, which is not within this device's run")
         with self._recorder._room(self):
             if second + _SECOND > self._closed_through:
@@ -187,7 +187,7 @@ class Recorder:
             if name in self._devices:
                 raise ValueError(f"{name} is open already")
             device = self._devices[name] = Device(self, name, counts)
-            self._records.append(device._progress())
+            self._records.append(device._line("progress", device._began, after_seq=0))
             return device
 
     def flush(self, timeout: float = 30) -> None:

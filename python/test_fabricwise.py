@@ -179,6 +179,22 @@ class CountsTest(unittest.TestCase):
         self.assertIn("may not write", refusal(good[0], holder=folder + "2"))
         self.assertTrue(refusal(counts("tor-3", 1, "sent", 71)), "another content for one seq")
         self.assertTrue(refusal(counts("tor-3", 2, "sent", 1, "02:00Z")), "behind the mark")
+
+        # C4703. The lines before a bad one are saved.
+        mixed = [counts("tor-3", 2, "sent", 1, **later), counts("tor-3", 3, "sent", 1, "02:00Z")]
+        reply = call("/v1/counts", mixed)
+        self.assertEqual((1, 2), (reply["acknowledged"], reply["refusal"]["line"]))
+        self.assertIn("must be seq 3", refusal(counts("tor-3", 4, "sent", 1, **later)))
+
+        # W4702. A second that the last incarnation has closed stays as it is.
+        again = {"incarnation": 2}
+        begin = line("tor-3", "progress", "07:00Z", after_seq=0) | again
+        self.assertEqual({"acknowledged": 1}, call("/v1/records", [begin]))
+        lines = [counts("tor-3", 1, "sent", 1, "07:00Z"), counts("tor-3", 2, "sent", 70)]
+        reply = call("/v1/counts", [each | again for each in lines])
+        self.assertEqual((1, 2), (reply["acknowledged"], reply["refusal"]["line"]))
+        self.assertIn("had ended", reply["refusal"]["reason"])
+
         window = f"since={PAST}00:30Z&until={PAST}04:00Z"
         spans = call(f"/v1/traffic?src=3&dst=4&{window}")["spans"]
         self.assertEqual([70, 70], [sum(it[n] for it in spans) for n in ("sent", "delivered")])

@@ -210,6 +210,28 @@ class TrafficTest {
     assertThat(Samples.packets(history, "tor-903").items()).hasSize(3);
   }
 
+  /** W4702. */
+  @Test
+  void aNewIncarnationAddsNothingToASecondThatWasClosed() {
+    RackPair pair = new RackPair(903, 1);
+    tor.sent(START, pair, 5);
+    flushAt(START + 10 * Times.SECOND);
+    agent.close();
+    var row = new Counts.PairRow(START, START + Times.SECOND, pair, null, 7, null);
+
+    try (Agent next = Agent.into(history, new AgentOptions().startAt(START + Times.MINUTE))) {
+      Device again = next.device("tor-903");
+      assertThatThrownBy(() -> again.addCounts(List.of(row), List.of()))
+          .isInstanceOf(BadInputException.class);
+      again.sent(START, pair, 7);
+      next.advanceTo(START + 2 * Times.MINUTE);
+    }
+
+    var counted = history.read(new Read.Traffic("tor-903", pair, START, START));
+    assertThat(counted.items()).extracting(Counts.PairRow::packets).containsExactly(5L);
+    assertThat(counted.coverage().unknownDuring(START, START)).contains(Reason.GAP);
+  }
+
   @Test
   void everyDropHasAWitnessAndDeliveriesHaveNone() {
     for (int second = 0; second < 100; second++) {

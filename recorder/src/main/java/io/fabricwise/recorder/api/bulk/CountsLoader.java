@@ -9,7 +9,9 @@ import com.google.protobuf.ByteString;
 import io.fabricwise.client.access.Grant;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.StreamId;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.api.Recorded;
+import io.fabricwise.model.codec.BlockHeader;
 import io.fabricwise.model.codec.CountsJson;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
@@ -25,7 +27,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Records one request's counts. Every line before the first refused one is saved. */
@@ -42,6 +43,15 @@ public final class CountsLoader {
       return stream.equals(line.stream())
           && batch.getCompleteThrough() == 0
           && batch.getFirstSeq() + batch.getEntriesCount() == line.firstSeq();
+    }
+
+    /** Keeps only the lines before this one, and returns its number. */
+    long cutAt(int place) {
+      long number = lines.get(place);
+      List<ByteString> kept = List.copyOf(batch.getEntriesList().subList(0, place));
+      batch.clearEntries().addAllEntries(kept).setCompleteThrough(0);
+      lines.subList(place, lines.size()).clear();
+      return number;
     }
   }
 
@@ -110,25 +120,51 @@ public final class CountsLoader {
             .toList();
     byDevice.clear();
     bytes = 0;
-    if (dated.isEmpty()) {
-      return;
+    dated.forEach(this::refuseEarlierSeconds);
+    for (List<Open> unsaved = dated; !unsaved.isEmpty(); ) {
+      unsaved = send(unsaved.stream().filter(open -> !open.lines().isEmpty()).toList());
+    }
+  }
+
+  /** Returns the refused batches. A batch is refused whole, so its good lines go again. */
+  private List<Open> send(List<Open> all) {
+    if (all.isEmpty()) {
+      return all;
     }
     Frame.Builder frame = Frame.newBuilder().setVersion(RecordCodec.VERSION);
-    dated.forEach(open -> frame.addBatches(open.batch()));
+    all.forEach(open -> frame.addBatches(open.batch()));
     List<Refusal> refusals = RecordLoader.await(streams.append(frame.build())).getRefusalsList();
+    acknowledged += all.stream().mapToLong(open -> open.lines().size()).sum();
+    List<Open> refused = new ArrayList<>();
     for (Refusal why : refusals) {
+      Open open = all.get(why.getBatch());
+      refused.add(open);
+      acknowledged -= open.lines().size();
+      boolean bad =
+          why.getWhy() != Refusal.Why.WHY_BUSY && why.getWhy() != Refusal.Why.UNRECOGNIZED;
+      boolean hole = why.getWhy() == Refusal.Why.WHY_HOLE;
+      long good = bad && !hole ? why.getNextSeq() - open.batch().getFirstSeq() : 0;
       refuse(
-          dated.get(why.getBatch()).lines().getFirst(),
-          why.getWhy() == Refusal.Why.WHY_HOLE
+          open.cutAt(Math.clamp(good, 0, open.lines().size() - 1)),
+          hole
               ? "seq has a hole: the next counts must be seq " + why.getNextSeq()
               : why.getMessage(),
-          why.getWhy() != Refusal.Why.WHY_BUSY && why.getWhy() != Refusal.Why.UNRECOGNIZED);
+          bad);
     }
-    acknowledged +=
-        IntStream.range(0, dated.size())
-            .filter(index -> refusals.stream().noneMatch(why -> why.getBatch() == index))
-            .map(index -> dated.get(index).lines().size())
-            .sum();
+    return refused;
+  }
+
+  /** An earlier incarnation may have closed them, and answers about them are final (W4702). */
+  private void refuseEarlierSeconds(Open open) {
+    long began = open.batch().getBegan();
+    for (int i = 0; i < open.batch().getEntriesCount(); i++) {
+      if (BlockHeader.read(open.batch().getEntries(i).toByteArray()).to() <= began) {
+        refuse(
+            open.cutAt(i),
+            "this second had ended when its incarnation began, at " + Times.format(began),
+            true);
+      }
+    }
   }
 
   /** All streams of an incarnation begin together. Says whether that time is known. */

@@ -29,10 +29,19 @@ The harness holds no agg's tables, though a live node holds those that are asked
 - **`RouteChanges`** reads only the instant at which the index shows a route to change, once for each node. Fetching changes fell from 8.8% of the CPU to 1.3%, though on another sample of questions. Alone it cost `withdrawn` a round, since the wide read had also served the search.
 - **`LikelyReads`** names what an answer about the last leak will probably read, and that travels with the counts. It changes no result, so it may guess wrongly.
 
+## Fewer reads
+
+| Change | Gain |
+|---|---|
+| A planned slice is brought up to date only if some question has wanted it | 63 reads of stores for each question, from 76, in the same 2.2 rounds |
+| `RoutesOnce` is deleted | 110 lines and one layer. On a large fabric it saved no round or read. From raw records it saved 0.9% of the pinned reads |
+| Transients find the leak before or after theirs by its time, and outages with no filter skip the search for routine ones | Both were quadratic in a rollout's switches, and 1.2% of the CPU together. Not measured afterwards |
+
 ## Not chosen
 
 | Option | Why not |
 |---|---|
 | Fetch all the likely reads for every question | A pair that is asked again mostly needs none, and bringing a destination's records up to date takes 70 reads. So old ones are refreshed only beside one that the node has never read |
+| Plan nothing, and read each slice when it is missed | 53 reads of stores, but 2.9 rounds, and 13 at p99 in place of 7 |
 | Send each question's reads to the one peer that has all that this node lacks | That is so already with five nodes. But a chain of causes passes to and fro between the two |
 | Fetch a missing record's neighbours with it | Each source cites other parts of the inventory, so nearly every question would still miss |

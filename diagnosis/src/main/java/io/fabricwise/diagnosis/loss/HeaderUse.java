@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
@@ -184,6 +185,7 @@ final class HeaderUse {
           HeaderSet others = some.timeline().headersBut(Set.of(some));
           return some.segments().stream()
               .filter(segment -> !segment.fate().sites().isEmpty())
+              .filter(segment -> Iterables.any(some.timeline().lostAt(segment.from()), Branch::isBlocked))
               .map(
                   segment ->
                       Outages.lost(some, segment.from()).stream()

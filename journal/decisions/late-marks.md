@@ -68,8 +68,12 @@ On five recorders at fad43ac6, some streams stood still for minutes after a node
 
 `FedAnswersTest`, with the real feed and index, and a home that lacks state. All answers equal those from the raw records.
 
-| Marks | Rounds | Records | Checks in all |
-|---|--:|--:|--:|
-| On time | 3.78 | 135 | 1 |
-| 5 s late | 3.84 | 138 | 1 |
-| 30 s late | 4.01 | 144 | 1 |
+| Marks | Rounds | Records | Checks in all | Rounds, since [fewer are made](fewer-rounds.md) |
+|---|--:|--:|--:|--:|
+| On time | 3.78 | 135 | 1 | 2.62 |
+| 5 s late | 3.84 | 138 | 1 | 2.91 |
+| 30 s late | 4.01 | 144 | 1 | 3.05 |
+
+**CPU is not yet constant.** In `experiments/questions`, 676 questions around the three storms took 37 ms with marks 5 s late, against 23, in 3.0 rounds against 2.6. That is one pass each on a busy machine, and twice the bytes.
+Nine in ten were incomplete. The window then runs past every mark, so the search traces replays over lagging switches and lists what each lacks, and the answer is twice as long.
+Holding every question until the marks arrive would end that. But they would then also be held when agents are cut off, which is just when people ask. So they are held only while the cores are full.

@@ -185,7 +185,9 @@ final class HeaderUse {
           HeaderSet others = some.timeline().headersBut(Set.of(some));
           return some.segments().stream()
               .filter(segment -> !segment.fate().sites().isEmpty())
-              .filter(segment -> Iterables.any(some.timeline().lostAt(segment.from()), Branch::isBlocked))
+              .filter(
+                  segment ->
+                      Iterables.any(some.timeline().lostAt(segment.from()), Branch::isBlocked))
               .map(
                   segment ->
                       Outages.lost(some, segment.from()).stream()

@@ -56,6 +56,13 @@ For 20 s the witness did its work. Then [no node was a home any more](../bugs/C4
 - While every core is taken, a node begins only twice as many as may compute. A question that waits for a peer lends its core, but takes it back without asking, so they had waited for 32 cores' worth.
 - Tables were not read into memory while changes were delayed by 60 ms, which at full load is always. So the control plane was read from the store just when that hurt. Only late recording holds that back now.
 
+## Limits that did not apply
+
+At 0664e5b6 the feed survived full load: with nearly all of 6,118 devices late, mostly under a fifth lacked a word, because their home was behind another holder or was changing. But by the requests' rate and length, each node still ran 12 to 16 questions at once.
+
+- Five nodes on one machine each see 32 cores, and kept half of those for questions. That share is now at most four.
+- Whether the cores were taken was decided afresh every 100 ms, and one quiet step would let a whole queue in. It now holds for a second. That this happened is inferred, since the steps were not recorded.
+
 ## Checks that never ended
 
 On five recorders at fad43ac6, some streams stood still for minutes after a node was killed. Questions then spent 1.2 to 22 s each in checks, held every thread, and 9,515 were refused.

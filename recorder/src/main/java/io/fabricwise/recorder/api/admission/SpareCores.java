@@ -24,11 +24,14 @@ final class SpareCores {
   private static final int LOOKS_IN_A_STEP = 20;
   private static final int MOST_CROWDED = LOOKS_IN_A_STEP / 2;
 
+  /** One quiet step, as while another process collects its garbage, would let a whole queue in. */
+  private static final int STEPS_IT_STAYS_FULL = 10;
+
   private final int cores;
   private int looks;
   private int crowded;
   private volatile int questions;
-  private volatile boolean full;
+  private volatile int fullForSteps;
 
   SpareCores(int cores) {
     this.cores = cores;
@@ -51,7 +54,8 @@ final class SpareCores {
       return;
     }
     int before = questions;
-    full = crowded > MOST_CROWDED && delayMicros > HARMLESS_DELAY;
+    boolean full = crowded > MOST_CROWDED && delayMicros > HARMLESS_DELAY;
+    fullForSteps = full ? STEPS_IT_STAYS_FULL : Math.max(0, fullForSteps - 1);
     if (!full) {
       // Questions also wait for peers and disks, so more than the cores may fit.
       questions = Math.min(before + 1, Math.max(cores, running + 1));
@@ -62,9 +66,9 @@ final class SpareCores {
     crowded = 0;
   }
 
-  /** Whether every core is taken, and changes feel it. */
+  /** Whether every core has just been taken, and changes felt it. */
   boolean areAllTaken() {
-    return full;
+    return fullForSteps > 0;
   }
 
   int questions() {

@@ -53,7 +53,7 @@ So each node now records, five times a second, how many devices lack a word and 
 For 20 s the witness did its work. Then [no node was a home any more](../bugs/C4300-no-home-under-overload.md). Three more things came of that run:
 
 - Pacing by the second was no limit, since each question lasted 10 s, and sixteen ran at once on every node. It now goes by the cores that they take.
-- While every core is taken, a node begins only twice as many as may compute. A question that waits for a peer lends its core, but takes it back without asking, so they had waited for 32 cores' worth.
+- While every core is taken, a node begins only three times as many as may compute. A question that waits for a peer lends its core, but takes it back without asking, so they had waited for 32 cores' worth.
 - Tables were not read into memory while changes were delayed by 60 ms, which at full load is always. So the control plane was read from the store just when that hurt. Only late recording holds that back now.
 
 ## Limits that did not apply

@@ -89,3 +89,23 @@ I let a stream keep an array of up to 8 MB, for a controller that the load turne
 
 Replay spent 31% of its time growing tails by halves. A tail now knows the size of its stream's last block after a start or a copy too, and that fell to between 6 and 17%. The start took 4.1 to 6.2 s either way, on three busy cores, so no gain is shown.
 Growing by an eighth just past that size took a node's tails from 371 MB to 309.
+
+## At full size
+
+One profiled run each on one machine of 32 cores, with other changes between them. Both collapsed once questions began, so only the first load and the warm-up compare. 16a35627 has the checks and the spare arrays, and 0664e5b6 also the direct packets and the feed's changes.
+
+| All five nodes | 16a35627 | 0664e5b6 |
+|---|--:|--:|
+| Writing packets in the warm-up, cores | 0.87 | 0.19 |
+| The feed in the first load, core-seconds | 218 | 161 |
+| The feed in the warm-up, cores | 1.31 | 1.05 |
+| Sealing in the warm-up, cores | 0.80 | 0.71 |
+
+So the first state gained a quarter, where `FirstRoutes` promised two thirds. On a full machine the followers miss the cache in comparing each tuple's bytes, and in taking its numbers.
+The checkpoints' thread and the later merges have not run at full size.
+
+**The target of 3 cores and 1.5 GB of garbage a second is missed.** On five machines at fad43ac6, before the direct packets and the fed routes, these parts took about 6 cores, and recording made over 3 GB a second.
+No fewer bytes are written. Packets are written once for each replica, and are half of them. State goes to the journal at 140 B a record, and then to a block at 7.
+
+What is left, by that run: followers' indexing 1.0, of which a switch's own routes are 0.3; taking rows apart, columns, zstd and reading back 1.0; the state journal's syncs 0.55; checking packets 0.45; postings 0.35; series 0.25.
+Sealing on one replica alone would save about 0.45 (estimate), since the others must still number a block's skeletons anew and compress it again.

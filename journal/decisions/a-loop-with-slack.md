@@ -13,7 +13,8 @@ All figures are single runs of `experiments/recording-tape` on twelve cores, whi
 | Step | Gain, alone |
 |---|---|
 | The protocol's thread is 10 less nice | Beside 36 busy loops, for 20 s: p99 from 4 to 20 s and rising, to 0.9 to 1.2 s. The threads got 1.2 cores in place of 0.75. The player was starved too, and offered under half of its 400,000 records a second |
-| The journal's and the feed's too | Not measured. They are as serial |
+| The journal's and the feed's too, and no others | **Worse.** At full load on one machine, the collector's threads then waited for five times as long as they ran, pauses reached 350 ms, and the collapse came 10 s sooner (0664e5b6) |
+| The collector's, the network's and the sealer's as well | Not measured here |
 | A beat of 20 ms, in place of 10 | Replication threads 2.64 to 2.54 cores, readers 0.70 to 0.54, agents 1.22 to 1.15. The median wait rose from 26 to 28 ms |
 | A beat of 40 ms | 2.26, 0.40 and 1.06, and the journal 0.48 to 0.40. The median was 50 ms |
 | A tick of 10 ms, in place of 5 | Ticks fell from 8% of the thread to 4 |
@@ -32,7 +33,6 @@ With a node dead, at 500,000 records a second, all steps together took the four 
 |---|---|
 | Slices: four threads for each node | Not built. They would get four shares of a full machine, but multiply the envelopes, which are a quarter of the work. Niceness gives the shares for nothing. Slices are still the way to three times the load |
 | Make all other threads nicer, which needs no privilege | The node's questions would then lose to every other program on the machine |
-| The collector's threads too | Not tried. There are twenty for each node, and on one machine they would push the other nodes' threads aside |
 | A larger window for agents | Not built. Nine full windows are already a second of work for a starved thread, which is when it is left out |
 | The coordinator hashes for all | Hashing is 3% of the thread |
 
@@ -40,4 +40,5 @@ With a node dead, at 500,000 records a second, all steps together took the four 
 
 - **That rounds were most of the cost.** Halving the frames saves a sixth. Nearly half of the thread is spent for each batch, at 1.7 µs, mostly waiting for the dozen cache lines of its stream.
   Those would have to lie in arrays by stream number, which was not built.
+- That the collector's threads were best left behind. A pause stops the thread that was put ahead, so it must be ahead too.
 - That the threads were blocked on locks. The profiles show under 1%.

@@ -56,7 +56,7 @@ public final class NodeMain {
                     onFailure),
             NodeMain::crash);
     recorder.start();
-    SerialThreads.putAhead();
+    RecordingThreads.putAhead();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(recorder), "stop"));
     LOG.info("{} is listening at {}", address.name(), address.url());
     recorder.awaitStopRequest();

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SerialThreadsTest {
+class RecordingThreadsTest {
   @TempDir Path threads;
 
   @Test
@@ -20,20 +20,24 @@ class SerialThreadsTest {
     thread(3, "streams-read-0", -7);
     thread(4, "an (odd) name", 15);
     Files.createDirectory(threads.resolve("5"));
+    thread(6, "GC Thread#12", 3);
+    thread(7, "network-state-e", 3);
+    thread(8, "network-reads-e", 3);
     Map<Integer, Integer> changed = new HashMap<>();
 
     assertThat(
-            new SerialThreads(threads, (thread, to) -> changed.put(thread, to) == null, 3).look())
+            new RecordingThreads(threads, (thread, to) -> changed.put(thread, to) == null, 3)
+                .look())
         .isTrue();
 
-    assertThat(changed).isEqualTo(Map.of(1, -7, 3, 3));
+    assertThat(changed).isEqualTo(Map.of(1, -7, 3, 3, 6, -7, 7, -7));
   }
 
   @Test
   void aProcessThatMayNotDoThisStopsTrying() throws IOException {
     thread(1, "streams", 0);
 
-    assertThat(new SerialThreads(threads, (_, _) -> false, 0).look()).isFalse();
+    assertThat(new RecordingThreads(threads, (_, _) -> false, 0).look()).isFalse();
   }
 
   private void thread(int number, String name, int niceness) throws IOException {

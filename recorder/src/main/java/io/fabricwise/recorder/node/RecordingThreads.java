@@ -11,20 +11,26 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts the threads through which all recording passes ahead of the process's others, on Linux. Each
- * needs about half of a core. A storm of questions leaves every thread less than that, and a
- * replica that has fallen behind costs more to repair than to keep up. See
+ * Puts the threads through which all recording passes ahead of the process's others, on Linux. The
+ * protocol's needs half of a core or more. A storm of questions leaves every thread less than that,
+ * and a replica that has fallen behind costs more to repair than to keep up. See
  * journal/decisions/a-loop-with-slack.md.
  */
-final class SerialThreads {
-  private static final Logger LOG = LoggerFactory.getLogger(SerialThreads.class);
+final class RecordingThreads {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordingThreads.class);
   private static final Path THREADS = Path.of("/proc/self/task");
-  private static final Set<String> NAMES = Set.of("streams", "sync-journal", "feed");
+
+  /**
+   * As Linux has them, in 15 characters. The collector's are here because its pauses stop the rest.
+   */
+  private static final Pattern NAMES =
+      Pattern.compile(
+          "streams|feed|VM Thread|(GC Thread|sync-|store-sealer|(network|links)-(state|bulk)).*");
 
   /** Nine times the weight of an ordinary thread. */
   private static final int LESS_NICE = 10;
@@ -42,7 +48,7 @@ final class SerialThreads {
   private final Niceness scheduler;
   private final int usual;
 
-  SerialThreads(Path threads, Niceness scheduler, int usual) {
+  RecordingThreads(Path threads, Niceness scheduler, int usual) {
     this.threads = threads;
     this.scheduler = scheduler;
     this.usual = usual;
@@ -50,7 +56,7 @@ final class SerialThreads {
 
   static void putAhead() {
     if (Files.isDirectory(THREADS)) {
-      Thread.ofPlatform().daemon().name("niceness").start(SerialThreads::keepAhead);
+      Thread.ofPlatform().daemon().name("niceness").start(RecordingThreads::keepAhead);
     }
   }
 
@@ -58,7 +64,7 @@ final class SerialThreads {
     try {
       MethodHandle setPriority = setPriority();
       var all =
-          new SerialThreads(
+          new RecordingThreads(
               THREADS,
               (thread, niceness) -> call(setPriority, thread, niceness) == 0,
               Stat.of(Path.of("/proc/thread-self")).niceness());
@@ -79,11 +85,11 @@ final class SerialThreads {
         try {
           Stat stat = Stat.of(thread);
           int number = Integer.parseInt(thread.getFileName().toString());
-          boolean serial = NAMES.contains(stat.name());
+          boolean records = NAMES.matcher(stat.name()).matches();
           boolean refused =
-              stat.niceness() == (serial ? usual : ahead)
-                  && !scheduler.set(number, serial ? ahead : usual);
-          if (refused && serial && Files.exists(thread)) {
+              stat.niceness() == (records ? usual : ahead)
+                  && !scheduler.set(number, records ? ahead : usual);
+          if (refused && records && Files.exists(thread)) {
             return false;
           }
         } catch (IOException ended) {

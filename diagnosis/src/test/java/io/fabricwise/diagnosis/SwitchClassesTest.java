@@ -52,7 +52,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** With the index, alike spines are traced as one. No trace and no answer may show it. */
 class SwitchClassesTest {
   private static final int SPINES = 14;
-  private static final int KINDS_OF_ODDITY = 16;
+  private static final int KINDS_OF_ODDITY = 18;
   private static final Question WHY = Question.of("0", "2").during(instant(20), instant(40));
 
   private final TinyFabric fabric = new TinyFabric();
@@ -60,6 +60,8 @@ class SwitchClassesTest {
 
   /** The switches whose own tables a trace has asked for. */
   private final Set<String> lookedAt = new TreeSet<>();
+
+  private Runnable beforeAClass = () -> {};
 
   SwitchClassesTest() {
     for (int plane = 0; plane < 2; plane++) {
@@ -113,6 +115,27 @@ class SwitchClassesTest {
     assertThat(sweep(index)).isEqualTo(sweep(TableIndex.NONE));
     assertThat(new Diagnoser(index).why(history, WHY).loss().at())
         .containsExactlyInAnyOrder("spine-0-5", "agg-0-1");
+  }
+
+  /** W4200. */
+  @Test
+  void aModelThatCatchesUpWhileItIsTracedGivesTheOthersNoneOfItsOldWays() {
+    Tuple discard = route("main", rack(2), "discard", "");
+    fabric.at(10).silence("spine-0-0");
+    for (int i = 1; i < SPINES; i++) {
+      fabric.at(15).derive("spine-0-" + i, discard, line);
+    }
+    fabric.through(60);
+    ForwardingIndex index = indexOfAll();
+    beforeAClass =
+        () -> {
+          beforeAClass = () -> {};
+          follow(index, fabric.at(15).derive("spine-0-0", discard, line));
+        };
+
+    sweep(index);
+
+    assertThat(lookedAt).contains("spine-0-5");
   }
 
   static LongStream seeds() {
@@ -173,7 +196,24 @@ class SwitchClassesTest {
               spine,
               Tuple.of("member", Map.of("group", "to-2", "next", far), Map.of("weight", 2)),
               line);
+      case 15 -> fabric.derive(far, route("pinned", rack(2), "group", "to-0"), line);
+      case 16 -> addAnAgg(plane, spine);
       default -> fabric.install(spine, 2, line);
+    }
+  }
+
+  /** A second one for the source in a plane, which reaches all its spines but one. */
+  private void addAnAgg(int plane, String unreached) {
+    String agg = "agg-9-" + plane;
+    connect("tor-0", agg);
+    fabric.derive("tor-0", member(2, agg), line);
+    fabric.derive(agg, route("main", rack(2), "group", "to-2"), line);
+    for (int i = 0; i < SPINES; i++) {
+      String spine = "spine-" + plane + "-" + i;
+      if (!spine.equals(unreached)) {
+        fabric.insert(agg, link(spine), Source.INVENTORY);
+        fabric.derive(agg, member(2, spine), line);
+      }
     }
   }
 
@@ -246,6 +286,7 @@ class SwitchClassesTest {
 
       @Override
       public SwitchClass classOf(List<String> switches, List<Probe> looks) {
+        beforeAClass.run();
         return tables.classOf(switches, looks);
       }
 

@@ -65,10 +65,13 @@ final class SteadyClasses {
     List<Probe> byAddress = looks.stream().filter(it -> it.filter().hasOverlaps()).toList();
     List<Probe> wiring = looks.stream().filter(it -> !it.filter().hasOverlaps()).toList();
     RecordedDevice first = devices.apply(switches.getFirst());
+    // Past its mark, what it held as the span began may have changed since it was decided (W4200).
+    if (first.indexed == null || first.indexed.coverage().completeThrough() < since) {
+      return null;
+    }
     List<List<Entry>> model = held(first, byAddress, wiring, null);
     // An answer names each switch with an entry that is not understood.
     if (model == null
-        || first.indexed == null
         || model.stream().flatMap(List::stream).anyMatch(it -> EntryCheck.isUnusual(it.tuple()))) {
       return null;
     }

@@ -76,13 +76,22 @@ A call no longer goes through the map's `compute`, nor adds up the tables that i
 
 ## What is left
 
-The aims were 1 ms for a window, 1 ms for replays and 3 ms for a healthy pair. **All are missed, by about half.** A question's work still grows with the spines:
+The aims were 1 ms for a window, 1 ms for replays and 3 ms for a healthy pair. **All are missed:** each takes about twice that, or more. A question's work still grows with the spines:
 
 - Each spine costs a look at its copy, its home's word and its route: about 0.5 ms a question.
 - A spine that changes within the span is decided alone, and each step of a rollout walks the graph. A withdrawal changes them all.
 - If a group's first switch changes within the span, its group has no rows.
 
 The rest of a window is the dozen other switches. No part of that is over a fifth.
+
+## Live, and checks
+
+In the warm-up of the full load on one machine, tracing windows took 16.5% of questions' CPU at 16a35627, and 12.8% at 0664e5b6, which has the classes but not the changes to replays and to the feed's calls.
+That is one run of each, with cold code, and other changes lie between them.
+
+`SwitchClassesTest` compares 180 fabrics with odd spines, with and without the index, trace by trace. It fails if any of six checks is taken out: refused members, loops, overlapping groups, a wiring's version, and the two dates of kept wiring.
+With groups of two taken as wide, `IndexedAnswersTest` passed on 40 fresh incidents. Reading found one wrong answer: [W4200](../bugs/W4200-a-late-model-lent-its-old-ways.md).
+`oncall-hard` was not measured. Its exits that change within a window are no longer kept.
 
 ## Wrong guesses
 

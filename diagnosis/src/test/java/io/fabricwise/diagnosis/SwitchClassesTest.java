@@ -52,7 +52,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** With the index, alike spines are traced as one. No trace and no answer may show it. */
 class SwitchClassesTest {
   private static final int SPINES = 14;
-  private static final int KINDS_OF_ODDITY = 16;
+  private static final int KINDS_OF_ODDITY = 18;
   private static final Question WHY = Question.of("0", "2").during(instant(20), instant(40));
 
   private final TinyFabric fabric = new TinyFabric();
@@ -60,6 +60,8 @@ class SwitchClassesTest {
 
   /** The switches whose own tables a trace has asked for. */
   private final Set<String> lookedAt = new TreeSet<>();
+
+  private Runnable beforeAClass = () -> {};
 
   SwitchClassesTest() {
     for (int plane = 0; plane < 2; plane++) {
@@ -88,6 +90,17 @@ class SwitchClassesTest {
   }
 
   @Test
+  void spinesWhoseMarksHaveToBeReadStillJoinOneWhoseMarkIsKnown() {
+    fabric.through(60);
+
+    sweep(indexOfAll(), "spine-0-0", "spine-0-3");
+
+    assertThat(lookedAt)
+        .filteredOn(it -> it.startsWith("spine"))
+        .containsExactly("spine-0-0", "spine-1-0");
+  }
+
+  @Test
   void aClassThatIsKeptLosesASpineThatIsWiredAnew() {
     fabric.through(12);
     ForwardingIndex index = indexOfAll();
@@ -102,6 +115,27 @@ class SwitchClassesTest {
     assertThat(sweep(index)).isEqualTo(sweep(TableIndex.NONE));
     assertThat(new Diagnoser(index).why(history, WHY).loss().at())
         .containsExactlyInAnyOrder("spine-0-5", "agg-0-1");
+  }
+
+  /** W4200. */
+  @Test
+  void aModelThatCatchesUpWhileItIsTracedGivesTheOthersNoneOfItsOldWays() {
+    Tuple discard = route("main", rack(2), "discard", "");
+    fabric.at(10).silence("spine-0-0");
+    for (int i = 1; i < SPINES; i++) {
+      fabric.at(15).derive("spine-0-" + i, discard, line);
+    }
+    fabric.through(60);
+    ForwardingIndex index = indexOfAll();
+    beforeAClass =
+        () -> {
+          beforeAClass = () -> {};
+          follow(index, fabric.at(15).derive("spine-0-0", discard, line));
+        };
+
+    sweep(index);
+
+    assertThat(lookedAt).contains("spine-0-5");
   }
 
   static LongStream seeds() {
@@ -124,7 +158,7 @@ class SwitchClassesTest {
 
     // The second time, the index has its classes.
     assertThat(sweep(index)).isEqualTo(raw);
-    assertThat(sweep(index)).isEqualTo(raw);
+    assertThat(sweep(index, "spine-0-0", "spine-1-5")).isEqualTo(raw);
     assertThat(Json.write(new Diagnoser(index).why(history, WHY)))
         .isEqualTo(Json.write(new Diagnoser().why(history, WHY)));
   }
@@ -162,7 +196,24 @@ class SwitchClassesTest {
               spine,
               Tuple.of("member", Map.of("group", "to-2", "next", far), Map.of("weight", 2)),
               line);
+      case 15 -> fabric.derive(far, route("pinned", rack(2), "group", "to-0"), line);
+      case 16 -> addAnAgg(plane, spine);
       default -> fabric.install(spine, 2, line);
+    }
+  }
+
+  /** A second one for the source in a plane, which reaches all its spines but one. */
+  private void addAnAgg(int plane, String unreached) {
+    String agg = "agg-9-" + plane;
+    connect("tor-0", agg);
+    fabric.derive("tor-0", member(2, agg), line);
+    fabric.derive(agg, route("main", rack(2), "group", "to-2"), line);
+    for (int i = 0; i < SPINES; i++) {
+      String spine = "spine-" + plane + "-" + i;
+      if (!spine.equals(unreached)) {
+        fabric.insert(agg, link(spine), Source.INVENTORY);
+        fabric.derive(agg, member(2, spine), line);
+      }
     }
   }
 
@@ -174,12 +225,13 @@ class SwitchClassesTest {
   }
 
   /** All that one tracer shows, second by second. Every other trace cites its loss. */
-  private List<Object> sweep(TableIndex index) {
+  private List<Object> sweep(TableIndex index, String... marked) {
     Marks marks =
         new Marks(
             fabric.history,
             IndexReads.of(index, WHY, fabric.history.now()),
             new StrayAttachments());
+    var _ = marks.including(List.of(marked), micros(40));
     HeaderSpace headers = HeaderSpace.all(AddressSet.of(rack(0)), AddressSet.of(rack(2)));
     RecordedTables tables =
         new RecordedTables(marks, headers, List.<Inventory.Monitor>of(), micros(20), micros(40));
@@ -228,7 +280,13 @@ class SwitchClassesTest {
       }
 
       @Override
+      public List<String> unread(List<String> switches) {
+        return tables.unread(switches);
+      }
+
+      @Override
       public SwitchClass classOf(List<String> switches, List<Probe> looks) {
+        beforeAClass.run();
         return tables.classOf(switches, looks);
       }
 

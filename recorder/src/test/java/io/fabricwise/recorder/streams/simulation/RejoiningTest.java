@@ -9,6 +9,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.streams.catchup.Rejoining;
 import io.fabricwise.recorder.streams.replica.FlatBatches;
 import io.fabricwise.wire.Batch;
+import io.fabricwise.wire.StateLag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +44,43 @@ class RejoiningTest extends Story {
     assertThat(confirmedOnIt(last)).isEqualTo(2);
   }
 
+  /** C4300. Under overload every node is soon taken for down, and none gets level again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itCanStillTellOfItsDevicesUnlessItHasRestarted(boolean paused) {
+    returnFarBehind(paused, devices);
+
+    assertThat(c.node().stateLag()).isEqualTo(paused ? StateLag.LAG_MUCH : StateLag.LAG_RETURNING);
+  }
+
+  @Test
+  void soIsOneThatHasLaggedAndMissedTheWritesOfManyStreams() {
+    cluster.network.filter =
+        (_, to, message) -> to.equals(c.name) && carriesEntries(message) ? null : message;
+    for (int seq = 1; seq <= 8; seq++) {
+      int next = seq;
+      List<Batch> batches =
+          devices.stream()
+              .map(
+                  each ->
+                      Batches.batch(each, next, entry(next)).setBegan(T).setClaimed(true).build())
+              .toList();
+      assertThat(outcome(a.node().append(Batches.frame(batches))).getRefusalsList()).isEmpty();
+      time.runFor(400 * MILLISECOND);
+    }
+    watchProposals();
+    time.runFor(4 * SECOND);
+    proposedToIt.clear();
+
+    save(a, Batches.batch(first, 9, entry(9)).setClaimed(true));
+    save(a, Batches.batch(last, 9, entry(9)).setClaimed(true));
+
+    assertThat(proposedToIt).containsExactly(first);
+    copying = true;
+    settle();
+    assertThat(confirmedOnIt(last)).isEqualTo(9);
+  }
+
   @Test
   void whileAThirdIsDownWritesGoOn() {
     returnFarBehind(false, devices);
@@ -65,6 +103,39 @@ class RejoiningTest extends Story {
     assertThat(confirmedOnIt(last)).isEqualTo(1);
   }
 
+  @Test
+  void noNodeIsTakenForLevelWhileASurveyMayYetFindWhatItWasLeftOutOf() {
+    returnFarBehind(false, devices);
+    save(a, second(last));
+    copying = true;
+
+    assertThat(time.runUntil(c.node()::keepsUp, 20 * SECOND, MILLISECOND)).isTrue();
+    time.runFor(5 * SECOND);
+
+    assertThat(b.node().isEveryNodeLevel()).isFalse();
+    assertThat(time.runUntil(b.node()::isEveryNodeLevel, 20 * SECOND, MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void itHasTwoFetchesOutToEachPeer() {
+    returnFarBehind(false, devices);
+    List<Long> askedAt = new ArrayList<>();
+    cluster.network.filter =
+        (_, to, message) -> {
+          if (to.equals(a.name) && message.hasFetch()) {
+            askedAt.add(time.now());
+          }
+          return message;
+        };
+    cluster.network.distance = (_, _) -> 100 * MILLISECOND;
+
+    settle();
+
+    assertThat(
+            IntStream.range(1, askedAt.size()).mapToLong(i -> askedAt.get(i) - askedAt.get(i - 1)))
+        .anyMatch(gap -> gap < 100 * MILLISECOND);
+  }
+
   private static Batch.Builder second(String device) {
     return Batches.batch(device, 2, entry(2)).setClaimed(true);
   }
@@ -85,6 +156,13 @@ class RejoiningTest extends Story {
     List<Batch> batches =
         missed.stream().map(each -> Batches.batch(each, 1, entry(1)).build()).toList();
     assertThat(outcome(a.node().append(Batches.frame(batches))).getRefusalsList()).isEmpty();
+    watchProposals();
+    c.resume();
+    c.start();
+    time.runFor(3 * SECOND);
+  }
+
+  private void watchProposals() {
     cluster.network.filter =
         (_, to, message) -> {
           if (to.equals(c.name) && message.hasPropose()) {
@@ -92,8 +170,5 @@ class RejoiningTest extends Story {
           }
           return to.equals(c.name) && message.hasCopies() && !copying ? null : message;
         };
-    c.resume();
-    c.start();
-    time.runFor(3 * SECOND);
   }
 }

@@ -20,4 +20,6 @@ Each batch after a hole was decoded, objected to and kept (21%), and the holes w
 
 **What is left.** A node whose thread is too slow for its shards' ordinary appends stays behind on its last shards. Slices would give it more cores.
 
+**The fix was not run at that size, nor with one slow node on real processes.** Four real nodes on a host that gave them two or three cores fell 75 s behind, through a pause and a kill, and then drained. That shows no more than that it recovers.
+
 **Tests.** `RejoiningTest.soIsOneThatHasLaggedAndMissedTheWritesOfManyStreams`, `FetchSizeTest`.

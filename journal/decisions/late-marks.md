@@ -30,13 +30,31 @@ Nothing held questions back either. They took 4.7 cores in the steady phase, in 
 | **Chosen:** the other holders add their coverage of late devices to their frames (`Witness`) | Nothing is sent while marks are under a second old. Whatever was acknowledged is on two of three holders, so the home and one witness have seen it all |
 
 A witness that knows of another gap or incarnation, or has a mark by which the device would not lag, confirms nothing. That device is then read from its replicas, as before. It is the home that is late there.
-A device that has once kept time stays live after a leap. Counts are no longer compared across replicas when the device's state lags anyway.
+A device that has once kept time stays live after a leap. Counts are neither compared nor checked when the device's state lags anyway.
 
 ## Recording wins
 
-A constant cost is not enough on a machine that is full: 100 questions a second still take their cores. When a quarter of the live devices are 2 s behind, no core is idle and changes feel it, a node begins five questions a second
-for each credential. The others wait in its queue, on no thread. That is better for them too: a question that is answered after the marks have caught up is complete.
+A constant cost is not enough on a machine that is full: 100 questions a second still take their cores. When a quarter of the live devices are 2 s behind, no core is idle and changes feel it, a node runs one question at a time
+for each credential, at most five a second, and rests three times as long as each wanted a core. The others wait in its queue, on no thread. That is better for them too: a question that is answered after the marks have caught up is complete.
 With idle cores, as when agents are cut off, nothing is held back, and answers name what lags.
+
+## The first version changed nothing at full load
+
+It had the witness, and paced questions at five a second. The machine collapsed just as before, and questions still left the index. I had inferred the cause from the code, and had not counted it.
+So each node now records, five times a second, how many devices lack a word and why (`fabricwise.Words`). A third of oncall on 12 cores, overloaded, gave this for one node's 1,906 devices:
+
+| Seconds from the first trouble | Late | Home unheard | Another holder is further | No witness yet |
+|--:|--:|--:|--:|--:|
+| 0 | 938 | 0 | 14 | 0 |
+| 14 | 1,378 | 0 | 51 | 37 |
+| 24 | 801 | 742 | 0 | 59 |
+| 36 | 1,667 | 1,906 | 0 | 0 |
+
+For 20 s the witness did its work. Then [no node was a home any more](../bugs/C4300-no-home-under-overload.md). Three more things came of that run:
+
+- Pacing by the second was no limit, since each question lasted 10 s, and sixteen ran at once on every node. It now goes by the cores that they take.
+- While every core is taken, a node begins only twice as many as may compute. A question that waits for a peer lends its core, but takes it back without asking, so they had waited for 32 cores' worth.
+- Tables were not read into memory while changes were delayed by 60 ms, which at full load is always. So the control plane was read from the store just when that hurt. Only late recording holds that back now.
 
 ## What it gains
 

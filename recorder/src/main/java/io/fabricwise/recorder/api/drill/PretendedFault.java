@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.api.drill;
 
+import io.fabricwise.model.history.DeviceMemory;
+import org.jspecify.annotations.Nullable;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -124,6 +126,12 @@ final class PretendedFault implements History {
                 id, time, Op.UNDERIVE, route.tuple(), route.rule(), route.causes(), null);
     pretended.put(id, new Lookup.Found<>(removal));
     return removal;
+  }
+
+  /** Real searches read most from memory, so that is the code to practise. */
+  @Override
+  public @Nullable DeviceMemory inMemory(String other) {
+    return other.equals(device) ? null : history.inMemory(other);
   }
 
   @Override

@@ -91,6 +91,14 @@ class JudgedOutagesTest extends CauseCase {
   }
 
   @Test
+  void soIsAHandThatTookOverTheLinesOwnEntry() {
+    fabric.at(55).insert("tor-0", deny(rack(2), 0), new Source.Line("tor-0.conf", 1, "r9", "", ""));
+
+    assertThat(isSpared(50)).isFalse();
+    assertThat(isSpared(60)).isFalse();
+  }
+
+  @Test
   void aDeployEndsTheJudgement() {
  app.put(11, line("unused", "u"));
     app.deploy(

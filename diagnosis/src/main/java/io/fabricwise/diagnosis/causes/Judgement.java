@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.replay.SwitchDifferences;
 import com.google.common.collect.ImmutableSet;
 import static java.util.Objects.requireNonNull;
 
@@ -45,8 +46,8 @@ import org.jspecify.annotations.Nullable;
  * One search's confirmed cause of an outage, for the questions about its other moments.
  *
  * <p>It holds for a moment if the rules and the failing branch are the same there, and none of the
- * search's {@link Grounds} changes in between, but for remarks. That spares following the leads and
- * weighing the statements. The asker still traces each replay itself, since any switch on the way
+ * search's {@link Grounds} changes in between, but for remarks. That spares following the leads,
+ * running the rules and weighing the statements. The asker still traces each replay itself, since any switch on the way
  * may have changed, and its own window says what counts as loss. Safe for many threads.
  */
 final class Judgement {
@@ -71,7 +72,7 @@ final class Judgement {
   }
 
   /** The replay of one undo, and where it lost packets. */
-  private record Replay(Change undone, boolean isLongShot, Set<String> switches, List<Site> lost) {}
+  private record Replay(Change undone, SwitchDifferences differences, Set<String> switches, List<Site> lost) {}
 
   /** The moments at which the grounds are known to be as the search found them. */
   private record Span(long from, long through, boolean isWidest) {}
@@ -141,7 +142,7 @@ final class Judgement {
                 trial ->
                     new Replay(
                         trial.last().change(),
-                        !trial.delivered() && trials.isLongShot(trial.undone()),
+                        trial.world().onSwitches(),
                         trial.trace().switches(),
                         sitesOf(trial.trace())))
             .toList();
@@ -154,7 +155,7 @@ final class Judgement {
 
   /** About how many keys it keeps in memory. */
   int size() {
-    return inputs.size() + pasts.size() + sites.size();
+    return inputs.size() + pasts.size() + sites.size() + replays.stream().mapToInt(it -> it.differences().size()).sum();
   }
 
   /** What a search would find; empty if that may be something else. */
@@ -262,8 +263,11 @@ final class Judgement {
 
   /** Null unless it goes as the search's did. */
   private @Nullable Trace repeat(Replay replay, ControlHistory past, Incident incident) {
-    Counterfactual world = new Counterfactual(past, List.of(replay.undone()));
-    Trace trace = incident.retracer().over(replay.isLongShot() ? world.forFewSwitches() : world);
+    Counterfactual world =
+        new Counterfactual(past, List.of(replay.undone()))
+            .forFewSwitches()
+            .assuming(replay.differences());
+    Trace trace = incident.retracer().over(world);
     Set<String> switches = new HashSet<>(incident.trace().switches());
     switches.addAll(trace.switches());
     RecordedState state = past.state();

@@ -110,7 +110,10 @@ final class QuietInputs {
         || trial.revives()) {
       return List.of();
     }
-    return times.stream().filter(it -> !(trial.delivered() && hasOtherRules(it, trial))).toList();
+    // A proof's own change came after the first time, which then cannot do.
+    return trial.delivered() && times.size() > 1 && hasOtherRules(times.getFirst(), trial)
+        ? times.subList(1, times.size())
+        : times;
   }
 
   private boolean areQuietSince(long time, Trial trial) {

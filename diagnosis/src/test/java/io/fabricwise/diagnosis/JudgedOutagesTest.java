@@ -100,7 +100,7 @@ class JudgedOutagesTest extends CauseCase {
 
   @Test
   void aDeployEndsTheJudgement() {
- app.put(11, line("unused", "u"));
+    app.put(11, line("unused", "u"));
     app.deploy(
         55,
         "1.1",

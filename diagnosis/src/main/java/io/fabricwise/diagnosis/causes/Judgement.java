@@ -1,9 +1,8 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.diagnosis.replay.SwitchDifferences;
-import com.google.common.collect.ImmutableSet;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import io.fabricwise.diagnosis.compare.TreeComparison.Divergence;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
@@ -13,6 +12,7 @@ import io.fabricwise.diagnosis.control.RecordedState;
 import io.fabricwise.diagnosis.control.Rulebook;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.replay.Counterfactual;
+import io.fabricwise.diagnosis.replay.SwitchDifferences;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.diagnosis.trace.Incident;
@@ -20,7 +20,6 @@ import io.fabricwise.diagnosis.trace.LostBranches;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.diagnosis.trace.WorkingFlow;
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
@@ -29,6 +28,7 @@ import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.DeviceMemory;
 import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.HeaderSpace;
@@ -47,8 +47,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It holds for a moment if the rules and the failing branch are the same there, and none of the
  * search's {@link Grounds} changes in between, but for remarks. That spares following the leads,
- * running the rules and weighing the statements. The asker still traces each replay itself, since any switch on the way
- * may have changed, and its own window says what counts as loss. Safe for many threads.
+ * running the rules and weighing the statements. The asker still traces each replay itself, since
+ * any switch on the way may have changed, and its own window says what counts as loss. Safe for
+ * many threads.
  */
 final class Judgement {
   /** It has no moment, and nothing that a new tag would change. */
@@ -72,7 +73,8 @@ final class Judgement {
   }
 
   /** The replay of one undo, and where it lost packets. */
-  private record Replay(Change undone, SwitchDifferences differences, Set<String> switches, List<Site> lost) {}
+  private record Replay(
+      Change undone, SwitchDifferences differences, Set<String> switches, List<Site> lost) {}
 
   /** The moments at which the grounds are known to be as the search found them. */
   private record Span(long from, long through, boolean isWidest) {}
@@ -124,7 +126,7 @@ final class Judgement {
       return Optional.empty();
     }
     Map<String, Coverage> pasts = new HashMap<>();
- Set<String> read = new HashSet<>(past.state().devicesRead());
+    Set<String> read = new HashSet<>(past.state().devicesRead());
     for (String device : past.reads().grounds().devices()) {
       // Only a history that shows what was recorded gives its memory. And an answer has to say that
       // it asked for what is forgotten.
@@ -155,7 +157,10 @@ final class Judgement {
 
   /** About how many keys it keeps in memory. */
   int size() {
-    return inputs.size() + pasts.size() + sites.size() + replays.stream().mapToInt(it -> it.differences().size()).sum();
+    return inputs.size()
+        + pasts.size()
+        + sites.size()
+        + replays.stream().mapToInt(it -> it.differences().size()).sum();
   }
 
   /** What a search would find; empty if that may be something else. */
@@ -227,9 +232,7 @@ final class Judgement {
     // The first check goes back to the loss's beginning, for those who ask about an earlier moment.
     long since = known.isWidest() ? known.through() : began - 1;
     List<StateRecord> edits = new ArrayList<>();
-    past.reads()
-        .<Query>each(
-            inputs, keys -> edits.addAll(past.edits(keys, since, this::counts)));
+    past.reads().<Query>each(inputs, keys -> edits.addAll(past.edits(keys, since, this::counts)));
     long last = edits.stream().mapToLong(StateRecord::time).reduce(since, Math::max);
     if (last > known.through()) {
       return false;

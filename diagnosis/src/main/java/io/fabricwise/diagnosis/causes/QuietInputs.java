@@ -43,7 +43,7 @@ final class QuietInputs {
   private final BatchedReads reads;
   private final PendingChanges pending;
   private final long caused;
- private final List<Long> times;
+  private final List<Long> times;
 
   /**
    * @param began when the loss did, if that is known
@@ -53,7 +53,7 @@ final class QuietInputs {
   QuietInputs(ControlHistory past, PendingChanges pending, @Nullable Long began, long caused) {
     this.past = past;
     this.pending = pending;
- this.caused = caused;
+    this.caused = caused;
     reads = past.reads();
     long halfWay = caused + (past.time() - caused) / 2;
     times =

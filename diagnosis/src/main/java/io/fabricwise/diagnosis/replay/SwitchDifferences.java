@@ -1,16 +1,17 @@
 package io.fabricwise.diagnosis.replay;
 
-import io.fabricwise.model.history.KeyFilter;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.ImmutableSetMultimap;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.control.Fact;
 import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.control.SwitchRelations;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,9 @@ public final class SwitchDifferences {
   }
 
   static SwitchDifferences among(
-      Map<Query, SortedMap<DeviceKey, Optional<Fact>>> deltas, SetMultimap<String, KeyFilter> unaffected, TableSource tables) {
+      Map<Query, SortedMap<DeviceKey, Optional<Fact>>> deltas,
+      SetMultimap<String, KeyFilter> unaffected,
+      TableSource tables) {
     ImmutableMap.Builder<Query, Difference> byLook = ImmutableMap.builder();
     deltas.forEach(
         (look, keys) -> {
@@ -65,7 +68,8 @@ public final class SwitchDifferences {
   /** Null if the rules have to be run, as where the switch now holds something else. */
   @Nullable SortedMap<DeviceKey, Optional<Fact>> under(Query look, TableSource tables) {
     Difference known = byLook.isEmpty() ? null : byLook.get(look);
-    return known != null && (known.keys().isEmpty() || known.recorded().equals(recorded(look, tables)))
+    return known != null
+            && (known.keys().isEmpty() || known.recorded().equals(recorded(look, tables)))
         ? known.keys()
         : null;
   }

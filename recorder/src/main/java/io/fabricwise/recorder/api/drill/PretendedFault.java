@@ -1,13 +1,12 @@
 package io.fabricwise.recorder.api.drill;
 
-import io.fabricwise.model.history.DeviceMemory;
-import org.jspecify.annotations.Nullable;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.DeviceMemory;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
@@ -20,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@link Drill} question's view of the history, in which a switch began to drop packets at some

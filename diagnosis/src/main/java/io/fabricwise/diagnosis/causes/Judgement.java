@@ -128,8 +128,8 @@ final class Judgement {
     Map<String, Coverage> pasts = new HashMap<>();
     Set<String> read = new HashSet<>(past.state().devicesRead());
     for (String device : past.reads().grounds().devices()) {
-      // Only a history that shows what was recorded gives its memory. And an answer has to say that
-      // it asked for what is forgotten.
+      // A device's memory is given only where the history shows what it recorded. And an answer has
+      // to say that it asked for what is forgotten.
       DeviceMemory memory = past.reads().memory(device, past.time());
       if (memory == null
           || !memory.coverage().forgotten().equals(Forgotten.NOTHING)
@@ -256,9 +256,10 @@ final class Judgement {
         .isEmpty();
   }
 
-  /** The proof names some versions, and one that a deploy set off may show a bug. */
+  /** The findings name some versions, and one that a deploy set off may show a bug. */
   private boolean counts(StateRecord version) {
     return findings.proof().contains(version.id())
+        || findings.causes().getFirst().vertex().equals(version.id())
         || (!version.causes().isEmpty()
             && version.causes().getFirst() instanceof RecordId trigger
             && rulebook.describes(trigger));

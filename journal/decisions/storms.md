@@ -1,6 +1,6 @@
 # What a storm's question costs, and how to get it under 12 ms
 
-**This is a measurement and a design.** [Alike switches as one](switch-classes.md) tells what became of step 1.
+**This is a measurement and a design.** [Alike switches as one](switch-classes.md) tells what became of step 1, and [judging an outage once](judging-an-outage-once.md) of steps 2 and 3.
 
 ## The problem
 

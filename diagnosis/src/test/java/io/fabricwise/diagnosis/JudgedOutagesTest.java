@@ -99,6 +99,14 @@ class JudgedOutagesTest extends CauseCase {
   }
 
   @Test
+  void andATableThatHasFilled() {
+    fabric.at(55).insert("tor-2", Tuple.of("table_full", Map.of("table", "main"), Map.of()), null);
+
+    assertThat(isSpared(50)).isFalse();
+    assertThat(isSpared(60)).isFalse();
+  }
+
+  @Test
   void aDeployEndsTheJudgement() {
     app.put(11, line("unused", "u"));
     app.deploy(

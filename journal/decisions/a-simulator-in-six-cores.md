@@ -3,6 +3,8 @@
 ## The problem
 
 At oncall.yaml's full load the simulator took 11 of the machine's 32 cores, and the main job did not fit beside it. The aim was 6, with the askers and the collector.
+**That is missed: it takes about 7, and its askers 0.6 to 0.9 more.** It does now stay on time on a full machine.
+
 [Three earlier attempts](an-on-time-simulator.md) had found the profile flat, and tuned it in place. It is flat because nearly every step waits for memory, so this attempt changed the order of the work and the layout of the data.
 
 Figures are single runs of `DiscardedLoad` (no recorders, no TLS), with the busy phase moved to second 2, on 12 cores of a 32-core EPYC virtual machine whose other cores were overloaded.
@@ -51,7 +53,17 @@ A switch's delay is 200 ms on average, so they are nearly always still ahead. On
 At full load the simulator's threads had each got a third of a core, like the recorders' ninety others. Its steps were up to 10 s late, and lock holders lost their cores.
 The simulator stands for other machines, which busy recorders could not slow down. So above 10 million packets a second, the recorders that a run starts are 10 nicer than it. That makes nothing easier for them.
 
-Without that, as beside a cluster that it is given, it still falls behind. On 20 cores with 170 other runnable threads, eight senders got 1.1 cores between them. So there are sixteen, of which thirteen usually rest.
+In one whole run of 0664e5b6 at full load, whose recorders collapsed at 40 s and filled the machine, it was at most 1.3 s behind, and its steps 1.1 s. A run of 16a35627, without this, was 30 s behind by second 70.
+The worst lag was a pause of its own collector, while the agents' backlog grew. Its cores, while a recorder was dead:
+
+| Traffic | Engines | Switches | The agents' threads and links | Collector and compilers | Steps and scoring | All |
+|--:|--:|--:|--:|--:|--:|--:|
+| 2.9 | 1.4 | 0.7 | 1.2 | 0.4 | 0.3 | 6.9 |
+
+Most packet blocks were being shed then, and sealing them would add about 0.4. Without recorders the process takes 4.8 to 5.2 cores, where it took 8.5 to 8.9.
+What is left is flat again. The largest parts are the rule engines' commits (0.7), staging and sealing hops (0.7), and the first touch of a switch's agent on each visit (0.3).
+
+Without that priority, as beside a cluster that it is given, it still falls behind. On 20 cores with 170 other runnable threads, eight senders got 1.1 cores between them. So there are sixteen, of which thirteen usually rest.
 
 ## One real switch gains nothing that shows
 

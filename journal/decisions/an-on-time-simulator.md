@@ -1,5 +1,7 @@
 # A simulator that is on time
 
+[A later attempt](a-simulator-in-six-cores.md) replaced the senders and the tape that are described here.
+
 ## The problem
 
 At half of oncall.yaml's load the simulator took 7 to 8.6 cores and ended 10 to 96 s behind, where a run may be 3. So the main job could not hold, whatever the recorders did.

@@ -42,6 +42,7 @@ final class QuietInputs {
   private final ControlHistory past;
   private final BatchedReads reads;
   private final PendingChanges pending;
+  private final long caused;
   private final List<Long> times;
 
   /**
@@ -52,6 +53,7 @@ final class QuietInputs {
   QuietInputs(ControlHistory past, PendingChanges pending, @Nullable Long began, long caused) {
     this.past = past;
     this.pending = pending;
+    this.caused = caused;
     reads = past.reads();
     long halfWay = caused + (past.time() - caused) / 2;
     times =
@@ -92,7 +94,14 @@ final class QuietInputs {
 
   /** False says nothing. */
   boolean include(Trial trial) {
-    return timesFor(trial).stream().anyMatch(it -> reads.complete(() -> areQuietSince(it, trial)));
+    for (long time : timesFor(trial)) {
+      if (reads.complete(() -> areQuietSince(time, trial))) {
+        // Half way to an earlier moment, less may have been stated.
+        reads.grounds().holdFrom(time + Math.max(0, time - caused));
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<Long> timesFor(Trial trial) {
@@ -101,7 +110,10 @@ final class QuietInputs {
         || trial.revives()) {
       return List.of();
     }
-    return times.stream().filter(it -> !(trial.delivered() && hasOtherRules(it, trial))).toList();
+    // A proof's own change came after the first time, which then cannot do.
+    return trial.delivered() && times.size() > 1 && hasOtherRules(times.getFirst(), trial)
+        ? times.subList(1, times.size())
+        : times;
   }
 
   private boolean areQuietSince(long time, Trial trial) {

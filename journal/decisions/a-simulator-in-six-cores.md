@@ -103,3 +103,13 @@ The census of 07b56974 and of the sweep, at full size and full load, over 25 s:
 | Rows of pairs' counts; bytes of counts, millions | 943,049; 3.500 | 944,498; 3.504 |
 | Distinct pairs in the 25 s; share of the busiest 1 and 1,000 | 1,034,993; 3.29 and 34.63% | 1,035,055; 3.29 and 34.59% |
 | Distinct paths and templates in a block, for 1,000 packets | 34.5; 46.6 | 34.3; 46.5 |
+
+That census predates the work on changes, and was not repeated at full load. For that work, 07b56974 and 957b11e7 ran side by side on 6,000 switches with small tables, at 50,000 changes a second and next to no traffic.
+Records, causes and bytes agreed within 0.1%, and there were 1.9% fewer batches (38,853 for 39,606). A first such pair was void, since the old version was 12 s behind and catching up.
+
+## A thousand agents in one process
+
+`recorders.agents` deals the switches to any number. [1,000 held](../runs/many-agents-78329e4.md), at 1.6 times the recorders' cores for six. A twentieth of the load fits on 32 cores, and not on 12.
+
+The first try never got its devices open. The agents' 3,000 threads took over 4 cores just to poll, and one network thread had thousands of handshakes to make. Links were given up and reopened until the process had no file left to open.
+Real agents would each have a machine, so the cure is the simulator's: beyond 16 agents they use virtual threads, connect 16 at a time, and have a set of network threads for each 256. The three were not tried apart.

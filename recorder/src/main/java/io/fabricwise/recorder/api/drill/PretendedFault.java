@@ -6,6 +6,7 @@ import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.DeviceMemory;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@link Drill} question's view of the history, in which a switch began to drop packets at some
@@ -124,6 +126,12 @@ final class PretendedFault implements History {
                 id, time, Op.UNDERIVE, route.tuple(), route.rule(), route.causes(), null);
     pretended.put(id, new Lookup.Found<>(removal));
     return removal;
+  }
+
+  /** Real searches read most from memory, so that is the code to practise. */
+  @Override
+  public @Nullable DeviceMemory inMemory(String other) {
+    return other.equals(device) ? null : history.inMemory(other);
   }
 
   @Override

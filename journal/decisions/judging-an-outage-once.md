@@ -3,7 +3,7 @@
 ## The problem
 
 The search for causes is half of a fault's question, and is made again for every asker. [storms.md](storms.md) planned one search for an outage: across moments, then across sources and destinations by roles.
-The target was 3 ms for a repeated question and for a storm's asker. **Only the step across moments is built, and the target is missed.** A repeated question's search takes 4 to 10 ms, and a storm's 10 to 17.
+The target was 3 ms for a repeated question and for a storm's asker. **Only the step across moments is built, and the target is missed.** A repeated question's search takes 3 to 9 ms, and a storm's 10 to 17.
 
 Figures are from the question harness on a quarter of oncall. The machine had three or more runnable threads for each core, so trust bytes and counts before times.
 
@@ -35,6 +35,11 @@ The first check goes back to the loss's beginning, so that questions about earli
 
 The pass with judgements ran a fifth slower on work that they do not touch, so they save **18% of those searches' bytes, and 12 to 26% of their time**. Without `SwitchDifferences` a hit took 1.7, 1.4 and 4.1 MB.
 Of a hit, 43% is fetching the destination's newer records, 20% the trace, 18% looking at each switch that it reached, and 14% going through the keys.
+
+With marks 2 s late and [switch classes](switch-classes.md) in replays too (38614289), 489 of 951 were spared, again with the same answers. A hit then took 3.9, 2.7 and 8.9 ms, and the open faults' searches 2.72 GB in place of 3.61.
+**Hits have not been counted in a live run.** `SharedAnswersTest` also passed on 30 unused seeds from 4100, at 24 moments each.
+
+`JudgedOutagesTest` fails without each of nine checks, which I removed in turn. No test covers those of a version that the proof names or a deploy set off, of unseen links, or of the entries under a kept difference.
 
 ## Options for a storm
 

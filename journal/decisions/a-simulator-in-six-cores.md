@@ -54,6 +54,8 @@ At full load the simulator's threads had each got a third of a core, like the re
 The simulator stands for other machines, which busy recorders could not slow down. So above 10 million packets a second, the recorders that a run starts are 10 nicer than it. That makes nothing easier for them.
 
 In one whole run of 0664e5b6 at full load, whose recorders collapsed at 40 s and filled the machine, it was at most 1.3 s behind, and its steps 1.1 s. A run of 16a35627, without this, was 30 s behind by second 70.
+
+**It was taken out again,** since [storms at half load were slower with it](priorities-on-a-full-machine.md).
 The worst lag was a pause of its own collector, while the agents' backlog grew. Its cores, while a recorder was dead:
 
 | Traffic | Engines | Switches | The agents' threads and links | Collector and compilers | Steps and scoring | All |

@@ -60,7 +60,7 @@ For 20 s the witness did its work. Then [no node was a home any more](../bugs/C4
 
 At 0664e5b6 the feed survived full load: with nearly all of 6,118 devices late, mostly under a fifth lacked a word, because their home was behind another holder or was changing. But by the requests' rate and length, each node still ran 12 to 16 questions at once.
 
-- Five nodes on one machine each see 32 cores, and kept half of those for questions. That share is now at most four.
+- Five nodes on one machine each see 32 cores, and kept half of those for questions. That share was then cut to four, [and put back](priorities-on-a-full-machine.md).
 - Whether the cores were taken was decided afresh every 100 ms, and one quiet step would let a whole queue in. It now holds for a second. That this happened is inferred, since the steps were not recorded.
 
 ## Checks that never ended

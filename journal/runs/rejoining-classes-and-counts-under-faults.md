@@ -9,6 +9,7 @@ No acknowledged record was lost. It found one wrong answer, [W4702](../bugs/W470
 |---|---|---|
 | Promise check, `crashes`, at a load average of 80 to 185 | 5a56004f | None of 136,560 records missing, and no wrong answer. **P7 and P28 to P32 broke:** see below |
 | The same phase and seed, at 55 to 75 | c7bd091f | All held. None of 77,298 missing. With one node at fault no write or question waited over 0.34 s |
+| Promise check, `disks`: full, empty, old and damaged ones, and a pause or a kill beside a refill | c7bd091f | All held. None of 50,533 missing |
 | The outside check, `--quick crashes` | c7bd091f | All held |
 | `twin_faults` | 5a56004f | Held. 590 complete answers were as on a fault-free node |
 | `late_gaps` | c30f3105 | Held: 8,744 checks of gaps, and 1,430 repeats |
@@ -57,4 +58,4 @@ and all five nodes then timed out alike. That points to starvation. But the seco
 
 ## Not tried
 
-The simulator's census against 07b5697; a rolling upgrade; real overload, and so recording that is late on real nodes; a drain under heavy packets; damaged blocks sent over the wire; clocks; full disks.
+The simulator's census against 07b5697; a rolling upgrade; real overload, and so recording that is late on real nodes; a drain under heavy packets; damaged blocks sent over the wire; clocks.

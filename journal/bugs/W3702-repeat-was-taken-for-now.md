@@ -20,5 +20,7 @@ A node whose time is behind would think a repeat younger, so it counts by the la
 
 **What it costs.** With all well, the present is about 0.2 s further back. It is no further once marks are 0.5 s late. `FedAnswersTest` counts 3.8 rounds with marks on time, and 3.1 with late ones.
 
+**What is left.** A node that has just started takes the fabric for small while its feed has from 1 to 63 devices, and holds no answer (`PresentEnd.heldFor`). A prompt repeat of that answer on another node can still pass for now. This was found by reading, and has no test.
+
 **Tests.** `FollowedHistoryTest.norIsOneThatIsRepeatedAtOnce` and the three after it. The expected failure had repeated a window 50 ms old, which no node now gives, so it takes the age from a first answer.
 `FedAnswersTest` still demands the raw records' answer, for the same end. Two tests of the wait for frames went with it.

@@ -51,7 +51,7 @@ A switch's delay is 200 ms on average, so they are nearly always still ahead. On
 ## Staying on time on a full machine
 
 At full load the simulator's threads had each got a third of a core, like the recorders' ninety others. Its steps were up to 10 s late, and lock holders lost their cores.
-The simulator stands for other machines, which busy recorders could not slow down. So above 10 million packets a second, the recorders that a run starts are 10 nicer than it. That makes nothing easier for them.
+The simulator stands for other machines, which busy recorders could not slow down. So above 10 million packets a second, the recorders that a run starts were made 10 nicer than it. That made nothing easier for them.
 
 In one whole run of 0664e5b6 at full load, whose recorders collapsed at 40 s and filled the machine, it was at most 1.3 s behind, and its steps 1.1 s. A run of 16a35627, without this, was 30 s behind by second 70.
 

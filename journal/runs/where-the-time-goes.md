@@ -1,7 +1,7 @@
 # Where the main job's time goes
 
 `scenarios/oncall.yaml` did not hold in any run here. The machines are busy computing; their disks were at most 70% busy. The slowest 1% of questions are those of the storms that meet a fault.
-The newest tables are [five recorders at 0b5437b9](#0b5437b9-full-size-on-five-recorders-with-four-simulator-hosts) and [one machine at bd8620bc](#bd8620bc-full-size-on-one-machine). No run failed a check of `durable`, `closed`, `fresh`, `no_silent_loss` or `deterministic`.
+The newest table is [five recorders at 7ff144fe](#7ff144fe-full-size-on-five-recorders). No run failed a check of `durable`, `closed`, `fresh`, `no_silent_loss` or `deterministic`.
 
 ## The questions, written before the runs
 
@@ -71,6 +71,11 @@ One answer was graded wrong: `pinned` named the failed link alone, without the p
 | 0b5437b9 | Five and four | Full | 297; 139; 1 | 94; endless | 1,705 | 99% | 2 | 21.4 when steady |
 | bd8620bc | One machine | Full | 16,716; 833; 1 | Endless | 55,345 | 30% | 44 | 19.5 |
 | 0b809f1b | One machine, 3 to 5 cores stolen | Half | 9,268; 323; 0 | 3,513; endless | 37,519 | 64% | 57 | 19.8 |
+| 16a35627 | One machine | Full | 17,768; 1,181; 1 | Endless | 93,389 | 39% | 68 | 21.2 |
+| fad43ac6 | Five, one of them slow, and four | Full | 9,515; 1,883; 0 | 2,086; endless | 92,865 | 81% | Under 3 | 20.1 when steady |
+| 0664e5b6 | One machine | Full | 17,017; 2,638; 0 | Endless | 59,015 | 32% | 1.3 | 20.7 |
+| cd21fa69 | One machine, slow | Half | 10,045; 1,123; 0 | 5,529; endless | 13,246 | 67% | Under 3 | 21.2 |
+| 7ff144fe | Five and four | Full | 352; 0; 0 | 52; endless | 988 | 100% | 18 | 17.7 when steady |
 
 **On their own machines, at 41cd15d6, recorders waited.** With one dead, each of the others had 2.7 idle cores, and the p99 of acknowledgements grew by a second each second. Third replicas had been copying since
 60 s, so probably they were too far behind to give the second vote. A question made 12 checks with peers, each of over half a second. The ten wrong grades were of one pair, whose drops were counted in a second before its deny was recorded.
@@ -158,9 +163,35 @@ cores, and adds a check in one request of seven. Requests are uneven too: at the
 **Half load has no slack on a slow machine.** The host of the run at 0b809f1b took 3 to 5 of its cores, and a steady question cost 50 ms of CPU in place of 32. The storm at the kill tipped it into the collapse of full load, and it stayed there.
 One profiled run cannot tell a slow host from a slower commit. It does not show what the slowest 1% wait for on a machine that nearly holds.
 
+## 7ff144fe: full size on five recorders
+
+The question, as for fad43ac6: does recording survive the kill at full load, when the simulator does not take the recorders' cores? It does. Cores are of one recorder's 8, whose host took up to 1.9 of them in the pause.
+
+| Phase | Seconds | Questions: 50%, 90%, 99%, last | Not right | Acknowledgements in the median second: 50%, 90%, 99% | Cores computing, in the kernel, idle on disk, idle | Sent; written, MB/s | Disk busy |
+|---|--:|---|--:|---|---|---|--:|
+| Warm-up | 40 | 37, 117, 324, 840 | 0 | 33, 85, 138 | 2.6, 1.3, 0.1, 3.7 | 94; 99 | 26% |
+| Steady | 90 | 37, 111, 320, 1,093 | 0 | 75, 156, 246 | 3.3, 1.6, 0.2, 2.5 | 120; 130 | 34% |
+| Storms | 12 | 537, 1,541, 3,314, 5,739 | 0 | 111, 183, 260 | 3.9, 1.5, 0.1, 2.2 | 126; 127 | 29% |
+| One dead | 40 | 49, 1,791, 2,801, 3,980 | 0 | 198, 359, 490 | 3.6, 1.6, 0.1, 1.8 | 123; 148 | 34% |
+| Returning | 36 | 43, 159, 1,217, 2,177 | 0 | 158, 283, 350 | 3.3, 1.7, 0.2, 1.6 | 122; 136 | 47% |
+| One paused | 12 | 2,709, 4,848, 5,682, 7,556 | 352 | 312, 488, 652 | 3.8, 1.5, 0.1, 0.8 | 122; 135 | 41% |
+| Resumed | 10 | 293, 917, 1,838, 2,800 | 0 | 522, 1,058, 1,353 | 4.2, 1.3, 0.1, 0.6 | 113; 115 | 41% |
+
+| | At 0b5437b9 | Now | Limit, counted as above |
+|---|--:|--:|--:|
+| Recorders' cores, steady | 21.4 | 17.7 | 2.3 |
+| A steady question: typical; slowest 1% | 63; 373 ms | 37; 320 ms | 7 ms |
+| A question's CPU: steady; in storms | 32; 40 ms | 24; 32 ms | 1.1 ms |
+| The storms at 80, 118 and 202 s: all answered after | 5.9 s, 7.1 s, never | 3.2 s, 5.5 s, never | 2 s |
+| A steady acknowledgement: typical; slowest 1% | 127; 375 ms | 75; 246 ms | 12 ms |
+| The killed node: caught up | 108 s | 36 s | 20 s |
+
+These are single runs on other machines. **The slowest 1% were all in the storm at the pause, behind other questions:** four nodes gave questions 5.5 cores, at 43 ms each, and their threads waited for 13 more.
+The simulator's hosts offered packets up to 18 s late, which was not traced. They had been on time at fad43ac6.
+
 ## What stands in the way
 
-1. **A question's CPU**, 29 times its limit. Storms need it halved at least: five recorders answer 200 a second, and 350 come.
-2. **Overload still feeds itself.** Past 3 s of delay a question costs three times as much, and is still let in. With a node dead too, acknowledgements take tens of seconds.
-3. **Recording's CPU**, with the feed and the collector: about 16 cores, where 2.2 is the limit. Recorders allocate 5 to 7 GB a second.
-4. **The simulator's 11 cores**, on one machine.
+1. **A storm's question**, at 32 to 48 ms of CPU. 350 come in a second, which is 11 to 17 cores. [Alike switches](../decisions/switch-classes.md) and [judging once](../decisions/judging-an-outage-once.md) hardly helped storms, whose askers have different sources.
+2. **Cold code.** A node's first questions cost 48 to 63 ms on a full machine, and the compilers take 2.5 cores then. On one machine at full load, recording and the simulator leave 7.6 cores, and those questions want over 10.
+3. **Overload still feeds itself.** Resends and copies raise what is sent from 480 to 790 MB a second, and a question makes 9 to 15 rounds.
+4. **Recording's CPU:** 16 cores on one machine, of which 11 remain at a twentieth of the changes. One thread a node replicates, at 68% on a good machine and saturated on a slow one.

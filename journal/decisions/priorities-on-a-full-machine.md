@@ -1,0 +1,36 @@
+# Priorities on a full machine
+
+**The problem.** When questions fill a machine, everything on it slows: the simulator falls behind, and a replication thread waits for a core for up to a third of its time.
+Three remedies were built at once, each against the collapse at full load, and each without a run of its own.
+
+| Remedy | Now |
+|---|---|
+| A simulation's recorders run 10 nicer than the simulator | Taken out |
+| A node keeps at most four cores for questions on a full machine, in place of half | Taken out |
+| A node's [recording threads](a-loop-with-slack.md) run 10 less nice than its others | Kept |
+
+`experiments/simulator-trials/nicer-recorders-and-four-cores.diff` puts the first two back.
+
+## The runs
+
+All are single, at half of oncall's load, on one 32-core machine. Waits are the p99, in ms, of the worst 5 s.
+
+| | All three, with a profiler | None | None, and no limit on begun questions |
+|---|--:|--:|--:|
+| Steady, p50 at 75 s | 18 | 23 | 47 |
+| The storm with no fault | 2,435 | 1,191 | 2,742 |
+| The storm at the kill | 5,358, with refusals | 3,398 | 2,245 |
+| Acknowledgements in those storms | 166; 418 | 459; 465 | 656; 914 |
+
+With all three, in the first storm, question threads ran on 7 cores and waited for 33, while 4 were idle. Acknowledgements were quicker, and the questions paid.
+An earlier form, which left the collector's threads behind, ran on a machine about 1.6 times as slow and refused 46% of the questions.
+
+**This is weak evidence.** The first column had a profiler, and the machine's own speed halved between the last two, as their first row shows. The first two remedies were not told apart.
+They went because no run showed that they helped the waits, which are what fails, and neither prevented a collapse. The cost: in a collapse the simulator falls behind again, and answers are then graded against the wrong times.
+
+## Wrong guesses
+
+| Guess | Finding |
+|---|---|
+| Priorities would let one machine survive the full load | They make no cores. It collapsed 10 s after the first question, where it had taken 25 |
+| More practice questions would warm a node | It had asked about all its 600 by then. They do not reach the code of real faults. This was read from thread times, and not tried |

@@ -39,7 +39,8 @@ Of a hit, 43% is fetching the destination's newer records, 20% the trace, 18% lo
 With marks 2 s late and [switch classes](switch-classes.md) in replays too (38614289), 489 of 951 were spared, again with the same answers. A hit then took 3.9, 2.7 and 8.9 ms, and the open faults' searches 2.72 GB in place of 3.61.
 **Hits have not been counted in a live run.** `SharedAnswersTest` also passed on 30 unused seeds from 4100, at 24 moments each.
 
-`JudgedOutagesTest` fails without each of nine checks, which I removed in turn. No test covers those of a version that the proof names or a deploy set off, of unseen links, or of the entries under a kept difference.
+`JudgedOutagesTest` fails without each of nine checks, which I removed in turn. No test covers those of a version that the proof names or a deploy set off, or of unseen links.
+A review found two wrong answers in the kept differences: [W4810](../bugs/W4810-a-late-write-under-an-empty-difference.md) and [W4811](../bugs/W4811-a-rule-that-reads-a-switchs-table.md). The figures above are from before those fixes.
 
 ## Options for a storm
 

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -41,6 +42,7 @@ final class RuleApp implements Listener<RecordId> {
   private final Map<Tuple.Key, Integer> numbers = new HashMap<>();
   private final Map<DeviceKey, Held> held = new TreeMap<>();
   private final Set<DeviceKey> outdated = new TreeSet<>();
+  private final Map<String, Double> arrivals = new HashMap<>();
   private Engine<RecordId> engine = new Engine<>(this);
 
   /** The program is that of version 1.0. */
@@ -146,6 +148,11 @@ final class RuleApp implements Listener<RecordId> {
         List.of(deploy));
   }
 
+  /** The next write to a switch arrives only then, and so do the writes after it. */
+  void delay(String device, double until) {
+    arrivals.put(device, until);
+  }
+
   /** Adds a line, or edits the one with that key. */
   RecordId put(double at, Tuple line) {
     return take(line, write(at, Op.INSERT, line));
@@ -213,6 +220,7 @@ final class RuleApp implements Listener<RecordId> {
       String owner, String rule, String device, Tuple tuple, List<RecordId> causes) {
     DeviceKey place = new DeviceKey(device, tuple.key());
     if (!outdated.remove(place) || !held.get(place).tuple().equals(tuple)) {
+      Optional.ofNullable(arrivals.remove(device)).ifPresent(fabric::at);
       held.put(place, new Held(tuple, rule, fabric.by(rule).derive(device, tuple, cited(causes))));
     }
     return held.get(place).id();

@@ -27,7 +27,7 @@ public final class SwitchDifferences {
   static final SwitchDifferences NONE = new SwitchDifferences(Map.of(), ImmutableSetMultimap.of());
 
   /**
-   * @param recorded the entries that it lies over, if it is not empty
+   * @param recorded the entries that it lies over. An empty one ends when a late write arrives.
    */
   private record Difference(SortedMap<DeviceKey, Optional<Fact>> keys, List<Entry> recorded) {}
 
@@ -50,7 +50,7 @@ public final class SwitchDifferences {
     deltas.forEach(
         (look, keys) -> {
           if (look.device() != null && SwitchRelations.isWritten(look.relation())) {
-            List<Entry> recorded = keys.isEmpty() ? List.of() : recorded(look, tables);
+            List<Entry> recorded = recorded(look, tables);
             if (recorded != null) {
               byLook.put(look, new Difference(keys, recorded));
             }
@@ -68,10 +68,7 @@ public final class SwitchDifferences {
   /** Null if the rules have to be run, as where the switch now holds something else. */
   @Nullable SortedMap<DeviceKey, Optional<Fact>> under(Query look, TableSource tables) {
     Difference known = byLook.isEmpty() ? null : byLook.get(look);
-    return known != null
-            && (known.keys().isEmpty() || known.recorded().equals(recorded(look, tables)))
-        ? known.keys()
-        : null;
+    return known != null && known.recorded().equals(recorded(look, tables)) ? known.keys() : null;
   }
 
   public int size() {

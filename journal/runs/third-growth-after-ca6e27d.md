@@ -7,7 +7,7 @@
 
 | Part | Decision | Its aim |
 |---|---|---|
-| Known wrong answers: W3701, W3702 but for a just-started node, W4700, W9038, L4701; and the new W4200 and W4702 | [Bugs](../bugs/README.md) | Met |
+| Known wrong answers: W3701, W3702 but for a just-started node, W4700, W9038, L4701; and the new W4200, W4702, W4810 and W4811 | [Bugs](../bugs/README.md) | Met |
 | Alike spines are traced as one | [Switch classes](../decisions/switch-classes.md) | Missed: 6 ms for a healthy pair, not 3 |
 | A pair's outage is judged once | [Judging once](../decisions/judging-an-outage-once.md) | Missed: sources share nothing, so storms gain little |
 | Late marks stay on the index; storms are spread; fewer rounds | [Late marks](../decisions/late-marks.md), [spreading](../decisions/spreading-a-storm.md), [rounds](../decisions/fewer-rounds.md) | Missed: one machine still collapses |

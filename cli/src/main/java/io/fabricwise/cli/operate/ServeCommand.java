@@ -46,7 +46,7 @@ public final class ServeCommand implements Callable<Integer> {
         cluster.path(),
         node == null ? "a node" : node);
     require(here.size() == 1, "say which node to run, with --node: %s", String.join(", ", here));
-    NodeMain.serve(cluster, here.getFirst(), listen);
+    NodeMain.serve(cluster, here.getFirst(), listen, true);
     return Output.DONE;
   }
 }

@@ -26,13 +26,17 @@ public final class NodeMain {
     // Not the default handler: a question that trips over a bug would end each node that it tries.
     Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> crash(failure));
     require(arguments.length == 2, "usage: NodeMain CLUSTER_DIR NODE_NAME");
-    serve(ClusterFolder.read(Path.of(arguments[0])), arguments[1], null);
+    serve(ClusterFolder.read(Path.of(arguments[0])), arguments[1], null, false);
   }
 
   /**
    * Runs the node until the process ends, listening where its settings say unless told otherwise.
+   *
+   * @param hasItsMachine false for the nodes of a local cluster, which must not push other
+   *     processes aside. See journal/decisions/priorities-on-a-full-machine.md.
    */
-  public static void serve(ClusterFolder folder, String name, @Nullable String listen)
+  public static void serve(
+      ClusterFolder folder, String name, @Nullable String listen, boolean hasItsMachine)
       throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
     // Both copies of Netty would otherwise take a stack trace for one buffer in 128.
@@ -56,7 +60,9 @@ public final class NodeMain {
                     onFailure),
             NodeMain::crash);
     recorder.start();
-    RecordingThreads.putAhead();
+    if (hasItsMachine) {
+      RecordingThreads.putAhead();
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(recorder), "stop"));
     LOG.info("{} is listening at {}", address.name(), address.url());
     recorder.awaitStopRequest();

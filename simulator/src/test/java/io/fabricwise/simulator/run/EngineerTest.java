@@ -60,6 +60,8 @@ class EngineerTest {
       server.start();
       nodes.add(server);
     }
+    // A cold handshake can time out, and that client would also send the node a trial copy.
+    new Engineer(cluster, 4, new ByteArrayOutputStream()).connect();
     var replies = new PipedInputStream();
     var engineer = new Engineer(cluster, 4, new PipedOutputStream(replies));
     engineer.connect();

@@ -52,10 +52,10 @@ public final class Arbiter {
   private final Host host;
   private final Replica replica;
   private final Term term;
-  private final Standing standing;
+  private final CatchUpState standing;
   private final Map<StreamId, Dispute> disputes = new HashMap<>();
 
-  public Arbiter(Host host, Replica replica, Term term, Standing standing) {
+  public Arbiter(Host host, Replica replica, Term term, CatchUpState standing) {
     this.host = host;
     this.term = term;
     this.standing = standing;

@@ -75,14 +75,14 @@ public final class Leftovers {
   private final Host host;
   private final Replica replica;
   private final Peers peers;
-  private final Standing standing;
+  private final CatchUpState standing;
   private final Splits splits;
   private final Continuations continuations;
   private final Map<Integer, Leftover> left = new TreeMap<>();
   private Set<String> wereSplit;
   private long complainAt = Long.MIN_VALUE;
 
-  public Leftovers(Host host, Replica replica, Peers peers, Standing standing, Splits splits) {
+  public Leftovers(Host host, Replica replica, Peers peers, CatchUpState standing, Splits splits) {
     this.splits = splits;
     this.host = host;
     this.replica = replica;

@@ -45,7 +45,7 @@ public final class Rejoining {
 
   private final Host host;
   private final Peers peers;
-  private final Standing standing;
+  private final CatchUpState standing;
   private final Map<Lane, Progress> lanes = new EnumMap<>(Lane.class);
   private Set<String> neighbours;
   private Set<String> missing = Set.of();
@@ -54,7 +54,7 @@ public final class Rejoining {
   private long endsAt;
   private long unneededAt;
 
-  public Rejoining(Host host, Peers peers, Standing standing) {
+  public Rejoining(Host host, Peers peers, CatchUpState standing) {
     this.standing = standing;
     this.host = host;
     this.peers = peers;

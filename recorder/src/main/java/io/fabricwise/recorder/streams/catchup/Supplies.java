@@ -40,10 +40,10 @@ public final class Supplies {
 
   private final Host host;
   private final Replica replica;
-  private final Standing standing;
+  private final CatchUpState standing;
   private final Term term;
 
-  public Supplies(Host host, Replica replica, Standing standing, Term term) {
+  public Supplies(Host host, Replica replica, CatchUpState standing, Term term) {
     this.term = term;
     this.host = host;
     this.replica = replica;

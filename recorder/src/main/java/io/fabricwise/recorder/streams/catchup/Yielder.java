@@ -30,11 +30,11 @@ public final class Yielder {
   private final Replica replica;
   private final Acceptor acceptor;
   private final Term term;
-  private final Standing standing;
+  private final CatchUpState standing;
   private final Stragglers stragglers;
   private final Set<String> yielding = new HashSet<>();
 
-  public Yielder(Host host, Replica replica, Term term, Standing standing, Stragglers stragglers) {
+  public Yielder(Host host, Replica replica, Term term, CatchUpState standing, Stragglers stragglers) {
     this.host = host;
     this.replica = replica;
     this.acceptor = new Acceptor(replica, Long.MAX_VALUE);

@@ -45,7 +45,7 @@ import java.util.function.Predicate;
  * peer that it still waits for is down and another vouches for its disk. It is then a witness of
  * absence too, unless it crashed while that peer was up, or its machine has booted.
  */
-public final class Standing {
+public final class CatchUpState {
 
   /** How long the peers have to appear, before one that has not is taken to be down. */
   private static final long START_GRACE = SECOND;
@@ -69,7 +69,7 @@ public final class Standing {
   private final Map<String, Long> peerRuns = new HashMap<>();
   private long epoch;
 
-  public Standing(Host host, Replica replica, Peers peers, DiskWitness witness) {
+  public CatchUpState(Host host, Replica replica, Peers peers, DiskWitness witness) {
     this.host = host;
     this.replica = replica;
     this.peers = peers;

@@ -2,7 +2,7 @@ package io.fabricwise.recorder.store.index;
 
 import io.fabricwise.model.codec.*;
 import io.fabricwise.recorder.store.block.*;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import java.io.*;
 import java.nio.ByteBuffer;
 import java.nio.file.*;
@@ -62,7 +62,7 @@ public class SealStages {
     StateBlockWriter writer = new StateBlockWriter(common);
     PairSeries.Writer series = new PairSeries.Writer();
     Path folder = Files.createTempDirectory("seal");
-    Shelf shelf = new Shelf(folder.resolve("a"), folder.resolve("b"), 1 << 20, Shelf.Mode.CREATE);
+    BlockStore blockStore = new BlockStore(folder.resolve("a"), folder.resolve("b"), 1 << 20, BlockStore.Mode.CREATE);
     Map<String, long[]> best = new LinkedHashMap<>();
     long plain = 0, packed = 0, seriesBytes = 0;
     for (int round = 0; round < 8; round++) {
@@ -85,7 +85,7 @@ public class SealStages {
         for (int i = 1; i < block.ends.length; i++) run.addRow(block.bytes, block.ends[i - 1], block.ends[i]);
         lap("postings");
         if (run.rows() >= 2048) {
-          RunWriter pages = new RunWriter(shelf, new RunId(1, 1, 0));
+          RunWriter pages = new RunWriter(blockStore, new RunId(1, 1, 0));
           open.remove(block.device).writeTo(pages);
           pages.finish(true);
           lap("runs (of busy streams)");
@@ -109,7 +109,7 @@ public class SealStages {
     long all = rows;
     best.forEach((name, total) -> System.out.printf("%s %d ns %d B; ", name, total[0] / all, total[1] / all));
     System.out.printf("%neach of %d records; %.2f B in a block, %.2f compressed; series %d B%n", rows, (double) plain / rows, (double) packed / rows, seriesBytes);
-    shelf.close();
+    blockStore.close();
     try (var files = Files.walk(folder)) {
       files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
     }

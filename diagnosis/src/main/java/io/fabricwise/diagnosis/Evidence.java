@@ -242,7 +242,7 @@ public final class Evidence implements History {
   @Override
   public synchronized <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
     List<Read<? extends T>> unread = new ArrayList<>(reads);
-    unread.removeIf(read -> shelf(read).containsKey(read.toString()));
+    unread.removeIf(read -> blockStore(read).containsKey(read.toString()));
     fellShort |= source == null && !unread.isEmpty();
     if (source != null && !unread.isEmpty()) {
       Iterator<Result<T>> results = source.<T>read(unread).iterator();
@@ -254,12 +254,12 @@ public final class Evidence implements History {
   @SuppressWarnings("unchecked") // Each kind of read fixes its own item type.
   private void keep(Read<?> read, Result<?> found) {
     Result<?> saved = read instanceof Read.Packets ? PacketTally.of((Result<Packet>) found) : found;
-    shelf(read).putIfAbsent(read.toString(), (Result<Object>) saved);
+    blockStore(read).putIfAbsent(read.toString(), (Result<Object>) saved);
   }
 
   @SuppressWarnings("unchecked") // The same.
   private <T> Result<T> kept(Read<?> read) {
-    Result<?> saved = shelf(read).getOrDefault(read.toString(), Result.unreachable());
+    Result<?> saved = blockStore(read).getOrDefault(read.toString(), Result.unreachable());
     return (Result<T>)
         (read instanceof Read.Packets packets
             ? PacketTally.packets(packets, (Result<PacketTally>) saved)
@@ -267,15 +267,15 @@ public final class Evidence implements History {
   }
 
   @SuppressWarnings("unchecked") // Each kind of read fixes its own item type.
-  private <T> Map<String, Result<T>> shelf(Read<?> read) {
-    Map<String, ?> shelf =
+  private <T> Map<String, Result<T>> blockStore(Read<?> read) {
+    Map<String, ?> blockStore =
         switch (read) {
           case Read.Select _, Read.Latest _ -> contents.state();
           case Read.Traffic _ -> contents.traffic();
           case Read.Transit _ -> contents.transit();
           case Read.Packets _ -> contents.packets();
         };
-    return (Map<String, Result<T>>) shelf;
+    return (Map<String, Result<T>>) blockStore;
   }
 
   @Override

@@ -6,7 +6,7 @@ import io.fabricwise.recorder.store.DamagedStoreException;
 import io.fabricwise.recorder.store.EnvironmentException;
 import io.fabricwise.recorder.store.StoreFolder;
 import io.fabricwise.recorder.store.journal.Disk;
-import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.recorder.store.blockstore.BlockStoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,8 +84,8 @@ final class Supervisor implements AutoCloseable {
   private void failed(int start, Throwable failure) {
     if (failure instanceof DamagedStoreException
         || EnvironmentException.mayPass(failure)
-        || (failure instanceof ShelfException shelf
-            && shelf.kind() == ShelfException.Kind.DISK_FULL)) {
+        || (failure instanceof BlockStoreException blockStore
+            && blockStore.kind() == BlockStoreException.Kind.DISK_FULL)) {
       // The caller is one of the threads that a close waits for.
       Thread.ofPlatform().name("restart").start(() -> restart(start, failure));
     } else {

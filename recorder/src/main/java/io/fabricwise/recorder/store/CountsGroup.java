@@ -1,7 +1,7 @@
 package io.fabricwise.recorder.store;
 
 import io.fabricwise.model.codec.PairSeries;
-import io.fabricwise.recorder.store.shelf.Key;
+import io.fabricwise.recorder.store.blockstore.Key;
 import org.jspecify.annotations.Nullable;
 
 /**

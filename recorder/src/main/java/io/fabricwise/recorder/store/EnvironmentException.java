@@ -2,7 +2,7 @@ package io.fabricwise.recorder.store;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableMap;
-import io.fabricwise.recorder.store.shelf.OpenFiles;
+import io.fabricwise.recorder.store.blockstore.OpenFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;

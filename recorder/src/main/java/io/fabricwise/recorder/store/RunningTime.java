@@ -2,8 +2,8 @@ package io.fabricwise.recorder.store;
 
 import com.google.common.primitives.Longs;
 import io.fabricwise.model.Times;
-import io.fabricwise.recorder.store.shelf.Key;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.Key;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,8 +17,8 @@ final class RunningTime {
   private final long openedAtNanos = System.nanoTime();
   private final long earlierSeconds;
 
-  RunningTime(Shelf shelf) {
-    byte[] saved = shelf.find(KEY);
+  RunningTime(BlockStore blockStore) {
+    byte[] saved = blockStore.find(KEY);
     earlierSeconds = saved == null ? 0 : Longs.fromByteArray(saved);
   }
 

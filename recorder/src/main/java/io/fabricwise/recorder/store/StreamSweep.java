@@ -3,8 +3,8 @@ package io.fabricwise.recorder.store;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.block.StateBlock;
-import io.fabricwise.recorder.store.shelf.Key;
-import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.recorder.store.blockstore.Key;
+import io.fabricwise.recorder.store.blockstore.BlockStoreException;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -120,7 +120,7 @@ final class StreamSweep {
       hashes[i] = hash;
     }
     if (hash != extent.hash() && !block.isStub(extent.lastSeq())) {
-      throw new ShelfException(view.stream().id() + " is damaged at " + first, null);
+      throw new BlockStoreException(view.stream().id() + " is damaged at " + first, null);
     }
     List<Key> needless = new ArrayList<>();
     byte[] run = null;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.recorder.store.shelf.Key;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.Key;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import java.util.Arrays;
 
 /**
@@ -22,14 +22,14 @@ final class SweptFloor {
     static final Level NONE = new Level(0, Forgotten.NOTHING);
   }
 
-  private final Shelf shelf;
+  private final BlockStore blockStore;
   private final int stream;
   private volatile Level level = Level.NONE;
 
   // Guarded by this.
   private Level saved = Level.NONE;
   private long stubsCopied;
-  private boolean mixedOnShelf;
+  private boolean mixedInBlockStore;
   private volatile boolean mixed;
 
   /** Release 0.1.0 mixed copies without noting it. */
@@ -38,8 +38,8 @@ final class SweptFloor {
   /** The peers may have swept what is dated before this, in a sweep that this copy has missed. */
   volatile long outdatedBefore;
 
-  SweptFloor(Shelf shelf, int stream) {
-    this.shelf = shelf;
+  SweptFloor(BlockStore blockStore, int stream) {
+    this.blockStore = blockStore;
     this.stream = stream;
   }
 
@@ -80,8 +80,8 @@ final class SweptFloor {
   }
 
   private void saveMixed() {
-    shelf.put(comparedKey(), new byte[] {(byte) (mixed ? 0 : 1)});
-    mixedOnShelf = mixed;
+    blockStore.put(comparedKey(), new byte[] {(byte) (mixed ? 0 : 1)});
+    mixedInBlockStore = mixed;
   }
 
   /** Comes before the stub's block is written. */
@@ -90,7 +90,7 @@ final class SweptFloor {
     // A version ends once. A later stub may not have seen the earlier one that it was copied
     // beside.
     if (stub.replaces() != 0 && stub.time() < endOf(stub.replaces())) {
-      shelf.put(replacedKey(stub.replaces()), Longs.toByteArray(stub.time()));
+      blockStore.put(replacedKey(stub.replaces()), Longs.toByteArray(stub.time()));
     }
   }
 
@@ -98,13 +98,13 @@ final class SweptFloor {
   void notePreceded(long seq, long time) {
     // A later sweep passes over stubs, and so takes an earlier version for the one before.
     if (seq != 0 && time > timeBefore(seq)) {
-      shelf.put(precededKey(seq), Longs.toByteArray(time));
+      blockStore.put(precededKey(seq), Longs.toByteArray(time));
     }
   }
 
   /** The time of the expired version that this one replaced, or 0. */
   long timeBefore(long seq) {
-    byte[] at = shelf.find(precededKey(seq));
+    byte[] at = blockStore.find(precededKey(seq));
     return at == null ? 0 : Longs.fromByteArray(at);
   }
 
@@ -119,7 +119,7 @@ final class SweptFloor {
 
   /** When a record that has been swept replaced this version, or else {@code Long.MAX_VALUE}. */
   long endOf(long seq) {
-    byte[] at = shelf.find(replacedKey(seq));
+    byte[] at = blockStore.find(replacedKey(seq));
     return at == null ? Long.MAX_VALUE : Longs.fromByteArray(at);
   }
 
@@ -133,18 +133,18 @@ final class SweptFloor {
 
   /** Comes before any block with stubs is written. */
   synchronized void save() {
-    if (mixed != mixedOnShelf || (!level.equals(saved) && !neverCompared)) {
+    if (mixed != mixedInBlockStore || (!level.equals(saved) && !neverCompared)) {
       saveMixed();
     }
     if (!level.equals(saved)) {
       byte[] forgotten = (level.forgotten() + "\n").getBytes(UTF_8);
-      shelf.put(key(), Bytes.concat(Longs.toByteArray(level.time()), forgotten));
+      blockStore.put(key(), Bytes.concat(Longs.toByteArray(level.time()), forgotten));
       saved = level;
     }
   }
 
   synchronized void restore() {
-    byte[] found = shelf.find(key());
+    byte[] found = blockStore.find(key());
     if (found != null) {
       // Release 0.1.0 saved the time alone.
       String rest = new String(found, Long.BYTES, found.length - Long.BYTES, UTF_8);
@@ -152,10 +152,10 @@ final class SweptFloor {
           new Level(
               Longs.fromByteArray(found),
               rest.isEmpty() ? Forgotten.UNLISTED : Forgotten.parse(rest.strip()));
-      byte[] compared = shelf.find(comparedKey());
+      byte[] compared = blockStore.find(comparedKey());
       neverCompared = compared == null;
       mixed = Arrays.equals(compared, new byte[] {0});
-      mixedOnShelf = mixed;
+      mixedInBlockStore = mixed;
     }
   }
 

@@ -23,9 +23,9 @@ import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.store.StreamStore.Lane;
-import io.fabricwise.recorder.store.shelf.Key;
-import io.fabricwise.recorder.store.shelf.Shelf;
-import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.recorder.store.blockstore.Key;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
+import io.fabricwise.recorder.store.blockstore.BlockStoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -282,7 +282,7 @@ class DiskFaultTest {
                 .coverage()
                 .reachable())
         .isFalse();
-    assertThatThrownBy(this::held).isInstanceOf(ShelfException.class);
+    assertThatThrownBy(this::held).isInstanceOf(BlockStoreException.class);
 
     write(9000);
     StoreRig.markAndConfirm(rig.log(ID), written.size());
@@ -361,14 +361,14 @@ class DiskFaultTest {
     assertThat(held()).isEmpty();
 
     rig.store.close();
-    try (Shelf shelf =
-        new Shelf(
+    try (BlockStore blockStore =
+        new BlockStore(
             rig.directory.resolve("state"),
             rig.directory.resolve("counts"),
             1 << 20,
-            Shelf.Mode.OPEN)) {
+            BlockStore.Mode.OPEN)) {
       for (Key.Type type : List.of(Key.Type.STATE_BLOCK, Key.Type.RUN, Key.Type.LIVE_SET)) {
-        assertThat(shelf.all(type)).as("values of type %s", type).isEmpty();
+        assertThat(blockStore.all(type)).as("values of type %s", type).isEmpty();
       }
     }
   }

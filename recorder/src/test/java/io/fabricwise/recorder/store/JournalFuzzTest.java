@@ -11,7 +11,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.recorder.store.journal.Journal;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ class JournalFuzzTest extends FuzzSuite {
     byte[] file = Files.readAllBytes(sound.resolve(FIRST_FILE));
     List<byte[]> frames = framesIn(sound);
     Path scratch = scratchFolder();
-    Shelf empty = new Shelf(scratchFolder(), scratchFolder(), 0, Shelf.Mode.CREATE);
+    BlockStore empty = new BlockStore(scratchFolder(), scratchFolder(), 0, BlockStore.Mode.CREATE);
     return List.of(
         Target.of("journal-file", input -> recover(scratch, input), () -> List.of(file)).slow(),
         Target.of(
@@ -47,11 +47,11 @@ class JournalFuzzTest extends FuzzSuite {
     assertThat(framesIn(folder)).containsExactlyElementsOf(found);
   }
 
-  private static void replay(Shelf shelf, byte[] records) {
-    Registry registry = new Registry(shelf);
+  private static void replay(BlockStore blockStore, byte[] records) {
+    Registry registry = new Registry(blockStore);
     new Replay(registry, 1 << 20).records(records, 0, records.length, 0);
     registry.all().forEach(StoredStream::settle);
-    ShelfFuzzTest.readEverything(registry);
+    BlockStoreFuzzTest.readEverything(registry);
   }
 
   private static List<byte[]> framesIn(Path folder) throws IOException {
@@ -71,7 +71,7 @@ class JournalFuzzTest extends FuzzSuite {
     try (StoreRig rig = new StoreRig(scratchFolder())) {
       StreamLog state = rig.store.create(new StreamId("tor-17", 1, StreamKind.STATE), SECOND);
       StreamLog counts = rig.store.create(new StreamId("tor-17", 1, StreamKind.COUNTS), SECOND);
-      state.append(IntStream.rangeClosed(1, 4).mapToObj(ShelfFuzzTest::route).toList());
+      state.append(IntStream.rangeClosed(1, 4).mapToObj(BlockStoreFuzzTest::route).toList());
       rig.sync();
       state.truncate(3);
       StoreRig.markAndConfirm(state, 5 * SECOND);
@@ -81,7 +81,7 @@ class JournalFuzzTest extends FuzzSuite {
                   new Stub(6 * SECOND, 5, 77, SECOND, Forgotten.parse("route=100.0.0.0/8"), 0)
                       .entry())));
       counts.skipTo(9, 99, 0, 0);
-      counts.append(List.of(ShelfFuzzTest.counts(100 * SECOND)));
+      counts.append(List.of(BlockStoreFuzzTest.counts(100 * SECOND)));
       StoreRig.markAndConfirm(counts, 200 * SECOND);
       counts.mark(counts.mark());
       rig.skip(counts, 20, 300 * SECOND);

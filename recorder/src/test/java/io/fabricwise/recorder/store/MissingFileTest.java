@@ -15,7 +15,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.codec.CountsBlock;
 import io.fabricwise.model.packet.Counts;
-import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.recorder.store.blockstore.BlockStoreException;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import java.io.IOException;
 import java.io.InputStream;
@@ -267,7 +267,7 @@ class MissingFileTest {
           .isEqualTo(written.get(log.id()).size());
       try {
         assertThat(StoreRig.readAll(log)).isEqualTo(written.get(log.id()));
-      } catch (ShelfException visible) {
+      } catch (BlockStoreException visible) {
         assertThat(lacking).matches(".*\\.blob|packets/.*");
       }
     }

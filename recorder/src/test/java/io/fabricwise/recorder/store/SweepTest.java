@@ -18,8 +18,8 @@ import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.recorder.store.StreamLog.Confirmed;
-import io.fabricwise.recorder.store.shelf.Key;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.Key;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -227,7 +227,7 @@ class SweepTest {
     return rig;
   }
 
-  private record Text(String text) implements Shelf.Cached {
+  private record Text(String text) implements BlockStore.Cached {
     @Override
     public int heapBytes() {
       return 1;
@@ -238,16 +238,16 @@ class SweepTest {
   void aBlockThatIsSweptWhileItIsBeingDecodedIsNotCached(
       @TempDir Path state, @TempDir Path counts) {
     Key key = new Key(Key.Type.STATE_BLOCK, 1, 1);
-    try (Shelf shelf = new Shelf(state, counts, 1 << 20, Shelf.Mode.CREATE)) {
-      shelf.put(key, "whole".getBytes(UTF_8));
-      shelf.get(
+    try (BlockStore blockStore = new BlockStore(state, counts, 1 << 20, BlockStore.Mode.CREATE)) {
+      blockStore.put(key, "whole".getBytes(UTF_8));
+      blockStore.get(
           key,
           bytes -> {
-            shelf.replace(key, "swept".getBytes(UTF_8));
+            blockStore.replace(key, "swept".getBytes(UTF_8));
             return new Text(new String(bytes, UTF_8));
           });
 
-      assertThat(shelf.get(key, bytes -> new Text(new String(bytes, UTF_8))).text())
+      assertThat(blockStore.get(key, bytes -> new Text(new String(bytes, UTF_8))).text())
           .isEqualTo("swept");
     }
   }

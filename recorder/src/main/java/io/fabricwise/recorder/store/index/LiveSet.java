@@ -2,8 +2,8 @@ package io.fabricwise.recorder.store.index;
 
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Compression;
-import io.fabricwise.recorder.store.shelf.Key;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.Key;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,10 +16,10 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * A checkpoint of a stream's state: the seqs of the records that were live just after one seq. It
  * is a bitmap in chunks, and this header lists those that are not empty. Immutable.
  */
-final class LiveSet implements Shelf.Cached {
+final class LiveSet implements BlockStore.Cached {
   private static final int CHUNK_BITS = 16;
 
-  private record Chunk(BitSet bits) implements Shelf.Cached {
+  private record Chunk(BitSet bits) implements BlockStore.Cached {
     static Chunk decode(byte[] compressed) {
       return new Chunk(BitSet.valueOf(Compression.expand(compressed)));
     }
@@ -30,34 +30,34 @@ final class LiveSet implements Shelf.Cached {
     }
   }
 
-  private final Shelf shelf;
+  private final BlockStore blockStore;
   private final int stream;
   private final long seq;
   private final long[] chunks;
 
-  private LiveSet(Shelf shelf, int stream, long seq, long[] chunks) {
-    this.shelf = shelf;
+  private LiveSet(BlockStore blockStore, int stream, long seq, long[] chunks) {
+    this.blockStore = blockStore;
     this.stream = stream;
     this.seq = seq;
     this.chunks = chunks;
   }
 
   /** At seq 0 nothing is live. */
-  static LiveSet at(Shelf shelf, int stream, long seq) {
+  static LiveSet at(BlockStore blockStore, int stream, long seq) {
     if (seq == 0) {
-      return new LiveSet(shelf, stream, 0, new long[0]);
+      return new LiveSet(blockStore, stream, 0, new long[0]);
     }
-    return shelf.get(
+    return blockStore.get(
         key(stream, seq, 0),
         header -> {
           Wire.In in = new Wire.In(header);
           long[] chunks = new long[in.count()];
           Arrays.setAll(chunks, _ -> in.unsigned());
-          return new LiveSet(shelf, stream, seq, chunks);
+          return new LiveSet(blockStore, stream, seq, chunks);
         });
   }
 
-  static void write(Shelf shelf, int stream, long seq, Roaring64NavigableMap live) {
+  static void write(BlockStore blockStore, int stream, long seq, Roaring64NavigableMap live) {
     LongArrayList chunks = new LongArrayList();
     LongIterator seqs = live.getLongIterator();
     for (long next = seqs.hasNext() ? seqs.next() : -1; next >= 0; ) {
@@ -67,12 +67,12 @@ final class LiveSet implements Shelf.Cached {
         bits.set(bit(next));
       }
       chunks.add(chunk);
-      shelf.put(key(stream, seq, chunks.size()), Compression.compress(bits.toByteArray()));
+      blockStore.put(key(stream, seq, chunks.size()), Compression.compress(bits.toByteArray()));
     }
     Wire.Out header = new Wire.Out();
     header.unsigned(chunks.size());
     chunks.forEach((long chunk) -> header.unsigned(chunk));
-    shelf.put(key(stream, seq, 0), header.toBytes());
+    blockStore.put(key(stream, seq, 0), header.toBytes());
   }
 
   private static Key key(int stream, long seq, int part) {
@@ -95,7 +95,7 @@ final class LiveSet implements Shelf.Cached {
     }
     int index = Arrays.binarySearch(chunks, recordSeq >>> CHUNK_BITS);
     return index < 0
-        || !shelf.get(key(stream, seq, index + 1), Chunk::decode).bits().get(bit(recordSeq));
+        || !blockStore.get(key(stream, seq, index + 1), Chunk::decode).bits().get(bit(recordSeq));
   }
 
   /** True only if it rules out every record of the span. */
@@ -114,7 +114,7 @@ final class LiveSet implements Shelf.Cached {
   }
 
   private BitSet chunk(int index) {
-    return Chunk.decode(shelf.get(key(stream, seq, index + 1))).bits();
+    return Chunk.decode(blockStore.get(key(stream, seq, index + 1))).bits();
   }
 
   /** The live seqs in order, a chunk at a time. */

@@ -3,8 +3,8 @@ package io.fabricwise.recorder.store.index;
 import io.fabricwise.model.Spelling;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Compression;
-import io.fabricwise.recorder.store.shelf.Key;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.Key;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -24,14 +24,14 @@ import org.roaringbitmap.RoaringBitmap;
  * The sorted postings of a span of rows: one column after another, cut into pages. This is the
  * header, which has the first posting of each page. Immutable.
  */
-final class Run implements Shelf.Cached {
+final class Run implements BlockStore.Cached {
   static final int PAGE_POSTINGS = 512;
 
   private static final LongList EVERY_POSTING = LongList.of(0, Long.MAX_VALUE - 1);
   private static final LongList EVERY_PREFIX =
       LongList.of(Terms.V4 << Terms.OFFSET_BITS, Long.MAX_VALUE - 1);
 
-  record Page(long[] postings) implements Shelf.Cached {
+  record Page(long[] postings) implements BlockStore.Cached {
     /** Steps between codes, and then steps between offsets. A step drops its low zero bits. */
     static byte[] encode(long[] postings, int count) {
       Wire.Out out = new Wire.Out(4 * count + 16);
@@ -77,7 +77,7 @@ final class Run implements Shelf.Cached {
   /** One probe's ranges in one column, and how many page boundaries they cross. */
   private record Search(int column, LongList ranges, int crossings) {}
 
-  private final Shelf shelf;
+  private final BlockStore blockStore;
   private final RunId id;
   private final int[] columns;
   private final int[] starts;
@@ -89,8 +89,8 @@ final class Run implements Shelf.Cached {
 
   private final Map<String, RoaringBitmap> unaddressed = new ConcurrentHashMap<>(0);
 
-  Run(Shelf shelf, RunId id, byte[] header) {
-    this.shelf = shelf;
+  Run(BlockStore blockStore, RunId id, byte[] header) {
+    this.blockStore = blockStore;
     this.id = id;
     Wire.In in = new Wire.In(header);
     columns = new int[in.count()];
@@ -224,7 +224,7 @@ final class Run implements Shelf.Cached {
       long last = search.ranges().getLong(i + 1);
       for (int page = pageOf(column, first), end = pageOf(column, last); page <= end; page++) {
         if (page != opened) {
-          postings = shelf.get(id.page(page), Page::decode).postings();
+          postings = blockStore.get(id.page(page), Page::decode).postings();
           opened = page;
         }
         int to = endInPage(column, page);
@@ -271,7 +271,7 @@ final class Run implements Shelf.Cached {
 
   /** Writes one run in place of consecutive ones, a column at a time, leaving out some seqs. */
   static void merge(List<Run> runs, RunId merged, LongPredicate dropped) {
-    RunWriter writer = new RunWriter(runs.getFirst().shelf, merged);
+    RunWriter writer = new RunWriter(runs.getFirst().blockStore, merged);
     LongArrayList postings = new LongArrayList();
     List<Cursor> cursors = runs.stream().map(run -> run.new Cursor()).toList();
     for (int column :
@@ -304,7 +304,7 @@ final class Run implements Shelf.Cached {
       }
       for (int page = firstPage(column); page <= lastPage(column); page++) {
         if (page != opened) {
-          postings = Page.decode(shelf.get(id.page(page))).postings();
+          postings = Page.decode(blockStore.get(id.page(page))).postings();
           opened = page;
         }
         for (int at = startInPage(column, page); at < endInPage(column, page); at++) {

@@ -1,6 +1,6 @@
 package io.fabricwise.recorder.store.index;
 
-import io.fabricwise.recorder.store.shelf.Key;
+import io.fabricwise.recorder.store.blockstore.Key;
 
 /**
  * A run covers a fixed number of rows, which grows by {@link #FAN_IN} at each level.

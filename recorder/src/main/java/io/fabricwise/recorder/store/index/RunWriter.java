@@ -2,13 +2,13 @@ package io.fabricwise.recorder.store.index;
 
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Compression;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** Writes a {@link Run}: its pages as they fill, and then its header. */
 final class RunWriter {
-  private final Shelf shelf;
+  private final BlockStore blockStore;
   private final RunId id;
   private final Wire.Out columns = new Wire.Out();
   private final Wire.Out fences = new Wire.Out();
@@ -17,8 +17,8 @@ final class RunWriter {
   private int postings;
   private int pages;
 
-  RunWriter(Shelf shelf, RunId id) {
-    this.shelf = shelf;
+  RunWriter(BlockStore blockStore, RunId id) {
+    this.blockStore = blockStore;
     this.id = id;
   }
 
@@ -42,7 +42,7 @@ final class RunWriter {
   }
 
   private void writePage() {
-    shelf.put(id.page(pages++), Compression.compress(Run.Page.encode(page, postings)));
+    blockStore.put(id.page(pages++), Compression.compress(Run.Page.encode(page, postings)));
     fences.unsigned(page[0]);
     postings = 0;
   }
@@ -60,6 +60,6 @@ final class RunWriter {
     if (addressed) {
       header.unsigned(1);
     }
-    shelf.put(id.header(), header.toBytes());
+    blockStore.put(id.header(), header.toBytes());
   }
 }

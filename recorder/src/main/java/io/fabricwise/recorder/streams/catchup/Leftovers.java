@@ -10,7 +10,7 @@ import com.google.common.collect.Sets;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.StreamLog;
-import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.recorder.store.blockstore.BlockStoreException;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.catchup.Continuations.Verdict;
@@ -292,7 +292,7 @@ public final class Leftovers {
     try {
       return blocks.read(blocks.length(), blocks.length(), 1).entries().stream()
           .allMatch(last -> Entries.time(blocks.id().kind(), last) < time);
-    } catch (ShelfException unreadable) {
+    } catch (BlockStoreException unreadable) {
       return false;
     }
   }

@@ -5,7 +5,7 @@ import io.fabricwise.recorder.store.SealedBlocks;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Suffix;
 import io.fabricwise.recorder.store.StreamStore.Lane;
-import io.fabricwise.recorder.store.shelf.ShelfException;
+import io.fabricwise.recorder.store.blockstore.BlockStoreException;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
 import io.fabricwise.recorder.streams.peers.Term;
@@ -199,7 +199,7 @@ public final class Supplies {
       } else {
         copy.addAllEntries(suffix.entries());
       }
-    } catch (ShelfException e) {
+    } catch (BlockStoreException e) {
       // One damaged block must not keep the asker from the other streams, or the other peer.
       LOG.error("{}: cannot read entry {} for a peer", log.id(), copy.getFirstSeq(), e);
     }

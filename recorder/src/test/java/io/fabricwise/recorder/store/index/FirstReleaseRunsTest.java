@@ -7,7 +7,7 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.model.history.KeyFilter;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,10 +25,10 @@ class FirstReleaseRunsTest {
 
   @Test
   void aDenyWithoutADestinationIsFoundAlsoOnceItsRunHasBeenRewritten() {
-    try (Shelf shelf =
-        new Shelf(folder.resolve("state"), folder.resolve("counts"), 1 << 20, Shelf.Mode.CREATE)) {
+    try (BlockStore blockStore =
+        new BlockStore(folder.resolve("state"), folder.resolve("counts"), 1 << 20, BlockStore.Mode.CREATE)) {
       writeRun(
-          shelf,
+          blockStore,
           List.of(
               Map.of("name", "other", "src", "0.0.0.0/0", "dst", "172.17.0.0/24"),
               Map.of("name", "all", "src", "0.0.0.0/0"),
@@ -36,7 +36,7 @@ class FirstReleaseRunsTest {
       Wire.Out manifest = new Wire.Out();
       // No live set, when one is due, no relations' times, and one run of level 0 and edition 0.
       LongStream.of(0, 8192, 0, 1, 0, 0).forEach(manifest::unsigned);
-      StateIndex index = new StateIndex(shelf, 1, new OpenRuns(1 << 20));
+      StateIndex index = new StateIndex(blockStore, 1, new OpenRuns(1 << 20));
       index.restore(new Wire.In(manifest.toBytes()));
       RowSource noMoreRows = Reflection.newProxy(RowSource.class, (_, _, _) -> null);
       KeyFilter rack = KeyFilter.ALL.overlaps("dst", Prefix.parse("10.0.2.0/24"));
@@ -47,7 +47,7 @@ class FirstReleaseRunsTest {
     }
   }
 
-  private static void writeRun(Shelf shelf, List<Map<String, String>> keys) {
+  private static void writeRun(BlockStore blockStore, List<Map<String, String>> keys) {
     SortedMap<Integer, LongArrayList> columns = new TreeMap<>();
     for (Map<String, String> key : keys) {
       for (var field : Tuple.of("acl", key, Map.of()).keyFields().entrySet()) {
@@ -63,7 +63,7 @@ class FirstReleaseRunsTest {
                     .add((code << Terms.OFFSET_BITS) | keys.indexOf(key)));
       }
     }
-    RunWriter writer = new RunWriter(shelf, new RunId(1, 1, 0));
+    RunWriter writer = new RunWriter(blockStore, new RunId(1, 1, 0));
     columns.forEach(writer::addColumn);
     writer.finish(false);
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.recorder.store.block.Rows;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -30,9 +30,9 @@ class IndexingOnceTest {
 
   @Test
   void olderRowsAreVisitedOnceAndOnlyWhenAReadNeedsThem() {
-    try (Shelf shelf =
-        new Shelf(folder.resolve("state"), folder.resolve("counts"), 1 << 20, Shelf.Mode.CREATE)) {
-      StateIndex index = new StateIndex(shelf, 1, new OpenRuns(1 << 20));
+    try (BlockStore blockStore =
+        new BlockStore(folder.resolve("state"), folder.resolve("counts"), 1 << 20, BlockStore.Mode.CREATE)) {
+      StateIndex index = new StateIndex(blockStore, 1, new OpenRuns(1 << 20));
 
       index.onSealed(rows, 500, 600);
       assertThat(visits).isZero();

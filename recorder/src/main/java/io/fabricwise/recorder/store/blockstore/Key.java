@@ -1,9 +1,9 @@
-package io.fabricwise.recorder.store.shelf;
+package io.fabricwise.recorder.store.blockstore;
 
 import java.nio.ByteBuffer;
 
 /**
- * Names one value on the shelf.
+ * Names one value on the block store.
  *
  * @param stream the stream's number in this store, or 0 for a value of the store's own
  */

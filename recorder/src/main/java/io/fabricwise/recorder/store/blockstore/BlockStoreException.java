@@ -1,4 +1,4 @@
-package io.fabricwise.recorder.store.shelf;
+package io.fabricwise.recorder.store.blockstore;
 
 import io.fabricwise.model.BadInputException;
 import java.io.EOFException;
@@ -11,7 +11,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Sealed data could not be read or written. */
-public final class ShelfException extends RuntimeException {
+public final class BlockStoreException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public enum Kind {
@@ -19,7 +19,7 @@ public final class ShelfException extends RuntimeException {
     UNREADABLE,
     /** The same write may work once there is space. */
     DISK_FULL,
-    /** A file is damaged, so that the shelf cannot be opened or written. */
+    /** A file is damaged, so that the block store cannot be opened or written. */
     DAMAGED,
     /** Anything else, such as a limit or a permission. It says nothing about the files. */
     ENVIRONMENT
@@ -28,22 +28,22 @@ public final class ShelfException extends RuntimeException {
   private final Kind kind;
 
   /** For a read. */
-  public ShelfException(String message, @Nullable Throwable cause) {
+  public BlockStoreException(String message, @Nullable Throwable cause) {
     this(Kind.UNREADABLE, message, cause);
   }
 
-  ShelfException(Kind kind, String message, @Nullable Throwable cause) {
+  BlockStoreException(Kind kind, String message, @Nullable Throwable cause) {
     super(message, cause);
     this.kind = kind;
   }
 
   /** For a read of a plain file. */
-  public static ShelfException reading(String what, IOException cause) {
+  public static BlockStoreException reading(String what, IOException cause) {
     boolean lost =
         cause instanceof EOFException
             || cause instanceof NoSuchFileException
             || showsLoss("read: " + cause.getMessage());
-    return new ShelfException(
+    return new BlockStoreException(
         lost ? Kind.UNREADABLE : Kind.ENVIRONMENT,
         "cannot read " + what + ": " + cause.getMessage(),
         cause);
@@ -54,7 +54,7 @@ public final class ShelfException extends RuntimeException {
    *
    * @param ifDamaged the kind that damage has for this call
    */
-  static ShelfException of(String what, RocksDBException cause, Kind ifDamaged) {
+  static BlockStoreException of(String what, RocksDBException cause, Kind ifDamaged) {
     String message = String.valueOf(cause.getMessage());
     Status status = cause.getStatus();
     Kind kind = Kind.ENVIRONMENT;
@@ -67,7 +67,7 @@ public final class ShelfException extends RuntimeException {
             && !message.contains("IO error"))) {
       kind = ifDamaged;
     }
-    return new ShelfException(kind, what + ": " + message, cause);
+    return new BlockStoreException(kind, what + ": " + message, cause);
   }
 
   /** A file has vanished, or the disk cannot read it. Neither has a code of its own. */
@@ -86,7 +86,7 @@ public final class ShelfException extends RuntimeException {
     try {
       return read.get();
     } catch (BadInputException | IndexOutOfBoundsException malformed) {
-      throw new ShelfException("a sealed value is malformed: " + malformed, malformed);
+      throw new BlockStoreException("a sealed value is malformed: " + malformed, malformed);
     }
   }
 

@@ -23,8 +23,8 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.recorder.store.block.Compression;
-import io.fabricwise.recorder.store.shelf.Key;
-import io.fabricwise.recorder.store.shelf.Shelf;
+import io.fabricwise.recorder.store.blockstore.Key;
+import io.fabricwise.recorder.store.blockstore.BlockStore;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ import java.util.stream.IntStream;
  * Puts the input in the place of one sealed value, with a right checksum, and then starts and reads
  * as a node does. The first byte chooses the value.
  */
-class ShelfFuzzTest extends FuzzSuite {
+class BlockStoreFuzzTest extends FuzzSuite {
   private static final String DEVICE = "tor-17";
   private static final StreamId STATE = new StreamId(DEVICE, 1, StreamKind.STATE);
   private static final RackPair PAIR = new RackPair(17, 903);
@@ -46,11 +46,11 @@ class ShelfFuzzTest extends FuzzSuite {
   private static final long END = 9000 * SECOND;
 
   /** With one value of every kind, and no cache. */
-  private static Shelf shelf;
+  private static BlockStore blockStore;
 
   private record Stored(Key key, boolean compressed) {
     byte[] seed(int choice) {
-      byte[] value = shelf.get(key);
+      byte[] value = blockStore.get(key);
       return Bytes.concat(
           new byte[] {(byte) choice}, compressed ? Compression.expand(value) : value);
     }
@@ -58,11 +58,11 @@ class ShelfFuzzTest extends FuzzSuite {
 
   @Override
   protected List<Target> targets() throws IOException {
-    if (shelf == null) {
-      shelf = fill(scratchFolder());
+    if (blockStore == null) {
+      blockStore = fill(scratchFolder());
     }
     Key block = new Key(Key.Type.STATE_BLOCK, 1, 8193);
-    Catalog counts = new Registry(shelf).replayed(2).catalog();
+    Catalog counts = new Registry(blockStore).replayed(2).catalog();
     return List.of(
         target(
             "state-block",
@@ -103,14 +103,14 @@ class ShelfFuzzTest extends FuzzSuite {
   }
 
   private static void readWith(Stored value, byte[] input) {
-    byte[] sound = shelf.get(value.key());
-    shelf.replace(value.key(), value.compressed() ? Compression.compress(input) : input);
+    byte[] sound = blockStore.get(value.key());
+    blockStore.replace(value.key(), value.compressed() ? Compression.compress(input) : input);
     try {
-      Registry registry = new Registry(shelf);
+      Registry registry = new Registry(blockStore);
       registry.all().forEach(StoredStream::settle);
       readEverything(registry);
     } finally {
-      shelf.replace(value.key(), sound);
+      blockStore.replace(value.key(), sound);
     }
   }
 
@@ -135,7 +135,7 @@ class ShelfFuzzTest extends FuzzSuite {
     }
   }
 
-  private static Shelf fill(Path directory) throws IOException {
+  private static BlockStore fill(Path directory) throws IOException {
     try (StoreRig rig = new StoreRig(directory)) {
       StreamLog state = rig.store.create(STATE, SECOND);
       StreamLog counts = rig.store.create(new StreamId(DEVICE, 1, StreamKind.COUNTS), SECOND);
@@ -154,7 +154,7 @@ class ShelfFuzzTest extends FuzzSuite {
       }
       List.of(state, counts, packets).forEach(log -> StoreRig.markAndConfirm(log, END));
     }
-    return new Shelf(directory.resolve("state"), directory.resolve("counts"), 0, Shelf.Mode.OPEN);
+    return new BlockStore(directory.resolve("state"), directory.resolve("counts"), 0, BlockStore.Mode.OPEN);
   }
 
   static ByteString route(int seq) {

@@ -1,4 +1,4 @@
-package io.fabricwise.recorder.store.shelf;
+package io.fabricwise.recorder.store.blockstore;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;

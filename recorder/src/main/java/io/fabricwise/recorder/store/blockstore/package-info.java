@@ -3,6 +3,6 @@
  * came before it.
  */
 @NullMarked
-package io.fabricwise.recorder.store.shelf;
+package io.fabricwise.recorder.store.blockstore;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package io.fabricwise.recorder.store.shelf;
+package io.fabricwise.recorder.store.blockstore;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;

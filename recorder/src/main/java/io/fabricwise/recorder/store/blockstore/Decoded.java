@@ -1,4 +1,4 @@
-package io.fabricwise.recorder.store.shelf;
+package io.fabricwise.recorder.store.blockstore;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -26,9 +26,9 @@ final class Decoded {
     final long number;
     final int part;
     final int bytes;
-    volatile Shelf.@Nullable Cached value;
+    volatile BlockStore.@Nullable Cached value;
 
-    Entry(Key key, Shelf.Cached value) {
+    Entry(Key key, BlockStore.Cached value) {
       type = key.type();
       stream = key.stream();
       number = key.number();
@@ -62,10 +62,10 @@ final class Decoded {
     }
   }
 
-  Shelf.@Nullable Cached find(Key key) {
+  BlockStore.@Nullable Cached find(Key key) {
     int slot = key.hashCode() & (table.length - 1);
     Entry entry = table[slot];
-    Shelf.Cached value = entry != null && entry.isOf(key) ? entry.value : null;
+    BlockStore.Cached value = entry != null && entry.isOf(key) ? entry.value : null;
     if (value != null && ThreadLocalRandom.current().nextInt(COUNT_ONE_IN) != 0) {
       return value;
     }
@@ -76,7 +76,7 @@ final class Decoded {
     return entry == null ? null : entry.value;
   }
 
-  void put(Key key, Shelf.Cached value) {
+  void put(Key key, BlockStore.Cached value) {
     Entry entry = new Entry(key, value);
     kept.put(key, entry);
     table[key.hashCode() & (table.length - 1)] = entry;

@@ -1,10 +1,10 @@
-package io.fabricwise.recorder.store.shelf;
+package io.fabricwise.recorder.store.blockstore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.fabricwise.recorder.store.shelf.Key.Section;
-import io.fabricwise.recorder.store.shelf.ShelfException.Kind;
+import io.fabricwise.recorder.store.blockstore.Key.Section;
+import io.fabricwise.recorder.store.blockstore.BlockStoreException.Kind;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ import org.rocksdb.WriteOptions;
  * Sealed data, in RocksDB, which verifies a checksum on every read. Its write-ahead log is off,
  * since the journal holds whatever has not been flushed. Safe for many threads.
  */
-public final class Shelf implements AutoCloseable {
+public final class BlockStore implements AutoCloseable {
   /** The decoded form of a value. It must not change. */
   public interface Cached {
     int heapBytes();
@@ -82,9 +82,9 @@ public final class Shelf implements AutoCloseable {
   }
 
   /** Counts get a folder of their own, so that their share of the disk can be seen. */
-  public Shelf(Path directory, Path countsDirectory, long cacheBytes, Mode mode) {
+  public BlockStore(Path directory, Path countsDirectory, long cacheBytes, Mode mode) {
     if (mode != Mode.CREATE && Files.notExists(directory.resolve("CURRENT"))) {
-      throw new ShelfException(Kind.DAMAGED, directory.resolve("CURRENT") + " is missing", null);
+      throw new BlockStoreException(Kind.DAMAGED, directory.resolve("CURRENT") + " is missing", null);
     }
     NativeLibrary.load();
     cache = new Decoded(cacheBytes);
@@ -129,10 +129,10 @@ public final class Shelf implements AutoCloseable {
       owned.reversed().forEach(RocksObject::close);
       // A manifest that has been cut short lacks some of the sections.
       if (String.valueOf(failure.getMessage()).contains("Column family not found")) {
-        throw new ShelfException(
+        throw new BlockStoreException(
             Kind.DAMAGED, "the MANIFEST in " + directory + " is cut short", failure);
       }
-      throw ShelfException.of("cannot open " + directory, failure, Kind.DAMAGED);
+      throw BlockStoreException.of("cannot open " + directory, failure, Kind.DAMAGED);
     }
     owned.addAll(sections);
   }
@@ -205,7 +205,7 @@ public final class Shelf implements AutoCloseable {
   public byte[] get(Key key) {
     byte[] value = find(key);
     if (value == null) {
-      throw new ShelfException(key + " is missing", null);
+      throw new BlockStoreException(key + " is missing", null);
     }
     return value;
   }
@@ -395,11 +395,11 @@ public final class Shelf implements AutoCloseable {
     closing.readLock().lock();
     try {
       if (closed) {
-        throw new ShelfException(Kind.ENVIRONMENT, "the store is closed", null);
+        throw new BlockStoreException(Kind.ENVIRONMENT, "the store is closed", null);
       }
       return call.run();
     } catch (RocksDBException failure) {
-      throw ShelfException.of("sealed data", failure, ifDamaged);
+      throw BlockStoreException.of("sealed data", failure, ifDamaged);
     } finally {
       closing.readLock().unlock();
     }

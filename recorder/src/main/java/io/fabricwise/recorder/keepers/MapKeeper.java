@@ -37,7 +37,7 @@ public final class MapKeeper implements Closeable {
 
   private final ClusterFolder folder;
   private final StreamNode node;
-  private final Seat seat;
+  private final RaftMembership membership;
   private final Supplier<HttpClient> http;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread = Thread.ofPlatform().name("map").daemon().unstarted(this::run);
@@ -46,7 +46,7 @@ public final class MapKeeper implements Closeable {
   public MapKeeper(ClusterFolder folder, StreamNode node) {
     this.folder = folder;
     this.node = node;
-    seat = new Seat(node, folder.dataDir(node.self()).resolve("keeper"), this::post);
+    membership = new RaftMembership(node, folder.dataDir(node.self()).resolve("keeper"), this::post);
     http = Suppliers.memoize(() -> Channels.http(folder));
   }
 
@@ -75,7 +75,7 @@ public final class MapKeeper implements Closeable {
 
   /** Serves a call that another keeper has posted. */
   public byte[] answer(String keeperId, String call, byte[] request) throws IOException {
-    Group group = seat.groupOf(keeperId);
+    Group group = membership.groupOf(keeperId);
     if (group == null) {
       throw new IOException(keeperId + " is not running here");
     }
@@ -83,7 +83,7 @@ public final class MapKeeper implements Closeable {
   }
 
   private Group leading() throws IOException {
-    Group group = seat.group();
+    Group group = membership.group();
     if (group == null || !group.leads()) {
       throw new IOException("it does not lead the map's keepers");
     }
@@ -115,9 +115,9 @@ public final class MapKeeper implements Closeable {
   }
 
   private void step() throws IOException {
-    seat.tend();
-    node.announce(seat.report());
-    Group group = seat.group();
+    membership.tend();
+    node.announce(membership.report());
+    Group group = membership.group();
     if (group == null || !group.leads()) {
       return;
     }
@@ -175,6 +175,6 @@ public final class MapKeeper implements Closeable {
   public void close() {
     closed.countDown();
     Uninterruptibles.joinUninterruptibly(thread);
-    seat.close();
+    membership.close();
   }
 }

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>If most keepers have lost their disks, the rest give up their ids too. Once every member says
  * that it has none in use, no old group can wake, and the first member starts a new one.
  */
-final class Seat implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
+final class RaftMembership implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMembership.class);
   private static final long RESTART_AFTER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long GIVE_UP_AFTER_NANOS = TimeUnit.SECONDS.toNanos(8);
@@ -49,7 +49,7 @@ final class Seat implements AutoCloseable {
   private long notBeforeNanos = System.nanoTime();
 
   /** The folder has at most one subfolder, named for the id. */
-  Seat(StreamNode node, Path folder, RaftOverHttp.Post post) {
+  RaftMembership(StreamNode node, Path folder, RaftOverHttp.Post post) {
     this.node = node;
     this.folder = folder;
     this.post = post;

@@ -32,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers the peers' surveys and fetches, whether or not this node has caught up itself. */
-public final class Supplies {
-  private static final Logger LOG = LoggerFactory.getLogger(Supplies.class);
+public final class CatchUpServer {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUpServer.class);
 
   /** The part of a copy that is taken on the loop, because it may change. */
   private record Begun(Copy.Builder copy, @Nullable StreamLog log) {}
@@ -43,7 +43,7 @@ public final class Supplies {
   private final CatchUpState standing;
   private final Term term;
 
-  public Supplies(Host host, Replica replica, CatchUpState standing, Term term) {
+  public CatchUpServer(Host host, Replica replica, CatchUpState standing, Term term) {
     this.term = term;
     this.host = host;
     this.replica = replica;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The node first syncs a new {@link Term}, and casts no vote on the device meanwhile.
  */
-public final class Yielder {
+public final class WriterConflictResolver {
   private final Host host;
   private final Replica replica;
   private final Acceptor acceptor;
@@ -34,7 +34,7 @@ public final class Yielder {
   private final Stragglers stragglers;
   private final Set<String> yielding = new HashSet<>();
 
-  public Yielder(Host host, Replica replica, Term term, CatchUpState standing, Stragglers stragglers) {
+  public WriterConflictResolver(Host host, Replica replica, Term term, CatchUpState standing, Stragglers stragglers) {
     this.host = host;
     this.replica = replica;
     this.acceptor = new Acceptor(replica, Long.MAX_VALUE);

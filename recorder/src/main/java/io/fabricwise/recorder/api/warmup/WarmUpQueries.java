@@ -1,4 +1,4 @@
-package io.fabricwise.recorder.api.drill;
+package io.fabricwise.recorder.api.warmup;
 
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.diagnosis.memory.WorkingMemory;
@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
  * load and code to be compiled. They are about real racks, some with a {@link PretendedFault}.
  * Nothing is recorded, and the answers are thrown away.
  */
-public final class Drill implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Drill.class);
+public final class WarmUpQueries implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUpQueries.class);
 
   /** A smaller fabric's questions are quick even when cold. */
   private static final int LEAST_RACKS = 64;
@@ -68,7 +68,7 @@ public final class Drill implements AutoCloseable {
   private int undecided;
 
   /** {@code realQuestions} counts those that the node has been asked. They are practice too. */
-  public Drill(History history, Copies copies, LongSupplier realQuestions, Streams streams) {
+  public WarmUpQueries(History history, Copies copies, LongSupplier realQuestions, Streams streams) {
     this.streams = streams;
     this.copies = copies;
     this.history = history;

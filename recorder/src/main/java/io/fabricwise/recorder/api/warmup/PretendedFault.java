@@ -1,4 +1,4 @@
-package io.fabricwise.recorder.api.drill;
+package io.fabricwise.recorder.api.warmup;
 
 import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
@@ -22,7 +22,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@link Drill} question's view of the history, in which a switch began to drop packets at some
+ * One {@link WarmUpQueries} question's view of the history, in which a switch began to drop packets at some
  * moment. It lies above every cache, so no other question can see it.
  */
 final class PretendedFault implements History {

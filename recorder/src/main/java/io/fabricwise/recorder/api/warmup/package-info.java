@@ -3,6 +3,6 @@
  * pretend.
  */
 @NullMarked
-package io.fabricwise.recorder.api.drill;
+package io.fabricwise.recorder.api.warmup;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package io.fabricwise.recorder.api.drill;
+package io.fabricwise.recorder.api.warmup;
 
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;

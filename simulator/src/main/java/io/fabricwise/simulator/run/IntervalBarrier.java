@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * Finds out when an interval of counts is over in every share, as {@link Crossings} describes, and
  * until then keeps the agents from closing it.
  */
-final class Tide {
+final class IntervalBarrier {
   private static final Duration POLL = Duration.ofMillis(20);
 
   /** Senders wait while an interval this old is open, so trains cannot pile up in a slow share. */
@@ -35,7 +35,7 @@ final class Tide {
 
   private volatile long openFrom = Long.MAX_VALUE;
 
-  Tide(int senders) {
+  IntervalBarrier(int senders) {
     sendingFrom =
         new AtomicLongArray(LongStream.generate(() -> Long.MAX_VALUE).limit(senders).toArray());
   }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A port that routers connect to. Neither feed has a login, so a router is known by its address,
  * and anyone else is turned away.
  */
-final class Doorway implements Closeable {
+final class RouterListener implements Closeable {
   /** For all routers together: several full Internet tables. */
   private static final int BACKLOG_BYTES = 256 << 20;
 
@@ -48,12 +48,12 @@ final class Doorway implements Closeable {
   private final Set<Drain> open = new HashSet<>();
   private @Nullable Prefix lastStranger;
 
-  Doorway(ServerSocketChannel server, Map<Prefix, String> routers, Consumer<String> log) {
+  RouterListener(ServerSocketChannel server, Map<Prefix, String> routers, Consumer<String> log) {
     this(server, routers, null, log);
   }
 
   /** Without a reader, each connection is kept for {@link #await}. */
-  Doorway(
+  RouterListener(
       ServerSocketChannel server,
       Map<Prefix, String> routers,
       @Nullable Reader reader,

@@ -9,7 +9,7 @@ import io.fabricwise.diagnosis.loss.counts.DropBounds;
 import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.model.answer.Loss;
 import io.fabricwise.model.answer.Question;
@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TrafficTest extends FilterCase {
   private static final long OPEN = Long.MAX_VALUE;
   private static final Known<Use> UNTOLD =
-      new Known<>(Use.UNKNOWN, List.of(Lack.of("tor-2", Reason.UNRECORDED)));
+      new Known<>(Use.UNKNOWN, List.of(MissingEvidence.of("tor-2", Reason.UNRECORDED)));
 
   private static HeaderSet port(int port) {
     return new HeaderSet(List.of(new HeaderSpace(rack(0), rack(2), new Ports.One(port))));

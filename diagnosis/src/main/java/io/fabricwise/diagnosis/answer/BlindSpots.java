@@ -12,7 +12,7 @@ import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Loss;
@@ -66,8 +66,8 @@ record BlindSpots(
                     losses.unmodelledFrom(losses.span().since()).stream(),
                     KeylessEntries.during(scope, losses.span(), List.of()).stream())
                 .toList();
-    List<Lack> lacks = new ArrayList<>();
-    met.forEach(each -> lacks.add(Lack.of(each.device(), Reason.UNMODELLED)));
+    List<MissingEvidence> lacks = new ArrayList<>();
+    met.forEach(each -> lacks.add(MissingEvidence.of(each.device(), Reason.UNMODELLED)));
     List<Answer.Unmodelled> listed = new ArrayList<>(describe(ancestry, met, until));
 
     Run run =
@@ -206,7 +206,7 @@ record BlindSpots(
       return Known.fully(NONE);
     }
     Known<List<Answer.Unmodelled>> selective = caveats.selective(span, openFault != null);
-    List<Lack> lacks = new ArrayList<>(selective.lacks());
+    List<MissingEvidence> lacks = new ArrayList<>(selective.lacks());
     List<Answer.Unseen> unseen = new ArrayList<>();
     List<Answer.Assumed> assumed = new ArrayList<>();
     if (openFault == null) {
@@ -238,10 +238,10 @@ record BlindSpots(
     return new Known<>(new BlindSpots(unseen, selective.value(), assumed), lacks);
   }
 
-  private static List<Lack> lacks(List<Answer.Unseen> unseen) {
+  private static List<MissingEvidence> lacks(List<Answer.Unseen> unseen) {
     return unseen.stream()
         .flatMap(part -> part.devices().stream())
-        .map(device -> Lack.of(device, Reason.UNMODELLED))
+        .map(device -> MissingEvidence.of(device, Reason.UNMODELLED))
         .toList();
   }
 

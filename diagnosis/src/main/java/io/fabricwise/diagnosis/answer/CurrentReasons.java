@@ -14,7 +14,7 @@ import io.fabricwise.diagnosis.control.Rulebooks;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Inventory;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
@@ -52,7 +52,7 @@ final class CurrentReasons {
   private final RecordedState state;
   private final Supplier<Rulebook> rulebook = Suppliers.memoize(this::readRules);
   private final Map<RecordId, Optional<StateRecord>> current = new HashMap<>();
-  private final Set<Lack> lacks = new LinkedHashSet<>();
+  private final Set<MissingEvidence> lacks = new LinkedHashSet<>();
 
   /**
    * @param due how far a device's records must reach for it not to count as behind
@@ -87,7 +87,7 @@ final class CurrentReasons {
     try {
       found.addAll(gone.isEmpty() ? List.of() : holding(version));
     } catch (BatchedReads.TooLarge | RuleException _) {
-      lacks.add(Lack.of(version.device(), Reason.TOO_LARGE));
+      lacks.add(MissingEvidence.of(version.device(), Reason.TOO_LARGE));
     }
     List<String> read = List.copyOf(state.devicesRead());
     Map<String, Coverage> coverage = history.including(read, time);
@@ -100,7 +100,7 @@ final class CurrentReasons {
     coverage
         .unknownDuring(time, time)
         .filter(reason -> reason != Reason.LAGGING || coverage.completeThrough() < due)
-        .ifPresent(reason -> lacks.add(Lack.of(device, reason)));
+        .ifPresent(reason -> lacks.add(MissingEvidence.of(device, reason)));
   }
 
   /** Follows the tuples that are held, and gives those that no record on the way cites. */

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Proof;
 import io.fabricwise.diagnosis.read.Spellings;
@@ -167,7 +167,7 @@ public final class Explanations {
   }
 
   private Explanation withCurrent(Explanation recorded, Known<List<RecordId>> reasons) {
-    List<Missing> missing = new ArrayList<>(Lack.missing(reasons.lacks()));
+    List<Missing> missing = new ArrayList<>(MissingEvidence.missing(reasons.lacks()));
     marks.unreachable().stream()
         .filter(each -> !recorded.missing().contains(each))
         .filter(each -> each.reason() != Reason.EXPIRED)

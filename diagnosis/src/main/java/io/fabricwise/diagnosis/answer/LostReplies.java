@@ -11,7 +11,7 @@ import io.fabricwise.diagnosis.loss.tables.StartUp;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.timeline.Outage;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
@@ -52,7 +52,7 @@ final class LostReplies {
   private final StartUp startUp;
   private final Map<PathHistory, Replies> ways = new LinkedHashMap<>();
   private final Map<Integer, List<Outage>> unused = new HashMap<>();
-  private final List<Lack> lacks = new ArrayList<>();
+  private final List<MissingEvidence> lacks = new ArrayList<>();
 
   private LostReplies(Ancestry ancestry, Losses losses) {
     this.losses = losses;
@@ -141,8 +141,8 @@ final class LostReplies {
    * Beside another loss, or once it is over, a loss of replies is only a remark. A switch that it
    * does not depend on then casts no doubt on the answer.
    */
-  private List<Lack> doubts(PathHistory path, List<Branch> lost, long time) {
-    List<Lack> all = path.lacks(time, time);
+  private List<MissingEvidence> doubts(PathHistory path, List<Branch> lost, long time) {
+    List<MissingEvidence> all = path.lacks(time, time);
     if (time == span.until() && losses.latest() instanceof Losses.Latest.None) {
       return all;
     }

@@ -7,7 +7,7 @@ import com.google.common.hash.Hashing;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.Probes;
 import io.fabricwise.diagnosis.read.Durations;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
@@ -73,14 +73,14 @@ final class NeighbourCaches {
    * The switches off the pair's way that passed ARP on, and have stopped reporting. Once the
    * probes' hosts have had to ask again, such a switch no longer matters.
    */
-  static List<Lack> silent(Scope scope, Scope.Span span, CaveatRecords caveats) {
+  static List<MissingEvidence> silent(Scope scope, Scope.Span span, CaveatRecords caveats) {
     long until = span.until();
     return caveats.discoveryElsewhere(new Scope.Span(until, until)).stream()
         .map(StateRecord::device)
         .distinct()
         .filter(device -> scope.history().mark(device) < until)
         .filter(device -> scope.history().mark(device) > until - LIFETIME)
-        .map(device -> Lack.of(device, Reason.LAGGING, scope.history().mark(device)))
+        .map(device -> MissingEvidence.of(device, Reason.LAGGING, scope.history().mark(device)))
         .toList();
   }
 

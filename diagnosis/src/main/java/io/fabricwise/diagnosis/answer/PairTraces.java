@@ -10,7 +10,7 @@ import io.fabricwise.diagnosis.loss.tables.PairPaths;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -80,19 +80,19 @@ public final class PairTraces {
         new PairPaths(
             Stream.concat(there.stream(), back.keySet().stream()).toList(),
             scope.paths().unrouted());
-    List<Lack> lacks = new ArrayList<>(both.lacks(time, time));
+    List<MissingEvidence> lacks = new ArrayList<>(both.lacks(time, time));
     lacks.addAll(replies.lacks());
     both.during(time, time)
         .flatMap(phase -> phase.unmodelled().stream())
-        .forEach(place -> lacks.add(Lack.of(place.device(), Reason.UNMODELLED)));
+        .forEach(place -> lacks.add(MissingEvidence.of(place.device(), Reason.UNMODELLED)));
     // With no counts to go by, the silence around a switch's death excuses nothing.
     both.paths()
         .forEach(path -> path.margins(time, time).forEach(margin -> lacks.add(margin.lack())));
     scope.inventory().lackDuring(time, time).ifPresent(lacks::add);
     if (there.isEmpty()) {
-      lacks.add(Lack.of(Relations.INVENTORY_DEVICE, Reason.UNRECORDED));
+      lacks.add(MissingEvidence.of(Relations.INVENTORY_DEVICE, Reason.UNRECORDED));
     }
-    List<Missing> missing = Lack.missing(lacks);
+    List<Missing> missing = MissingEvidence.missing(lacks);
     Set<String> switches = both.switches(time, time);
     return new Known<>(
         new PairTrace(

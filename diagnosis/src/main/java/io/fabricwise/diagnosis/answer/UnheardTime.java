@@ -8,7 +8,7 @@ import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Proof;
 import io.fabricwise.diagnosis.trace.Findings;
@@ -88,7 +88,7 @@ final class UnheardTime {
   }
 
   /** For a loss with no cause: the losing switches that were unheard as it began, or since. */
-  List<Lack> hidingTheCause(Incident incident, Spell spell) {
+  List<MissingEvidence> hidingTheCause(Incident incident, Spell spell) {
     return losing(incident)
         .filter(incident.excusedAsDown().negate())
         .filter(
@@ -96,16 +96,16 @@ final class UnheardTime {
                 spell.outages().stream()
                     .anyMatch(
                         outage -> !gaps(device, outage.from() - 1, incident.moment()).isEmpty()))
-        .map(device -> Lack.of(device, Reason.GAP))
+        .map(device -> MissingEvidence.of(device, Reason.GAP))
         .toList();
   }
 
   /** The switches on the way whose removals in a proof may not be their last. */
-  List<Lack> hidingARepeat(Incident incident, Proof proof) {
+  List<MissingEvidence> hidingARepeat(Incident incident, Proof proof) {
     return proof.vertices().stream()
         .filter(it -> it.op().removes() && incident.trace().switches().contains(it.device()))
         .filter(removal -> mayHaveBeenRepeated(removal, incident.moment()))
-        .map(removal -> Lack.of(removal.device(), Reason.GAP))
+        .map(removal -> MissingEvidence.of(removal.device(), Reason.GAP))
         .toList();
   }
 
@@ -131,10 +131,10 @@ final class UnheardTime {
   }
 
   /** The devices that recorded a cause only as a gap ended, so that it may be dated too late. */
-  List<Lack> hidingDates(Proof proof) {
+  List<MissingEvidence> hidingDates(Proof proof) {
     return proof.vertices().stream()
         .filter(it -> it.source() != null && followsAGap(it.device(), Times.of(it.time())))
-        .map(it -> Lack.of(it.device(), Reason.GAP))
+        .map(it -> MissingEvidence.of(it.device(), Reason.GAP))
         .toList();
   }
 

@@ -7,7 +7,7 @@ import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Inventory;
 import io.fabricwise.diagnosis.read.Inventory.Rack;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.trace.Endings;
 import io.fabricwise.diagnosis.trace.Trace;
 import io.fabricwise.model.Prefix;
@@ -40,7 +40,7 @@ final class WayBack {
   /** It lacks the replies of any address that packets are rewritten to, and that is in no rack. */
   static Known<List<Replies>> of(Scope scope, List<PathHistory> there, long time) {
     List<Replies> all = new ArrayList<>();
-    List<Lack> lacks = new ArrayList<>();
+    List<MissingEvidence> lacks = new ArrayList<>();
     for (PathHistory path : there) {
       FlowClass back = path.flow().reversed();
       if (path.at(time).diverted().isEmpty()) {
@@ -66,7 +66,7 @@ final class WayBack {
                           all.add(
                               new Replies(
                                   flow, share / there.size(), divertedSince(path, server, time))),
-                      () -> lacks.add(Lack.of(Relations.INVENTORY_DEVICE, Reason.UNRECORDED))));
+                      () -> lacks.add(MissingEvidence.of(Relations.INVENTORY_DEVICE, Reason.UNRECORDED))));
       HeaderSet staying = trace.sentTo(end -> end.outcome() != null && !elsewhere.test(end));
       List<Prefix> virtual =
           path.at(time).diverted().stream()

@@ -9,7 +9,7 @@ import io.fabricwise.diagnosis.loss.counts.Traffic;
 import io.fabricwise.diagnosis.loss.counts.Use;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.answer.LossList;
 import io.fabricwise.model.packet.Outcome;
@@ -67,7 +67,7 @@ final class ChangeDrops {
     // Probes do not say how they were lost, so each symptom has only what it adds to those before.
     List<Claim> claims = new ArrayList<>();
     List<DropBounds> sums = Lists.newArrayList(DropBounds.NONE);
-    List<Lack> lacks = List.of();
+    List<MissingEvidence> lacks = List.of();
     for (Part part : parts.values()) {
       claims.addAll(part.claims());
       Known<DropBounds> sum = traffic.drops(claims);

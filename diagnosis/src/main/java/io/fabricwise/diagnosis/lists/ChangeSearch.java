@@ -8,7 +8,7 @@ import com.google.common.collect.Iterators;
 import io.fabricwise.diagnosis.read.Beginnings;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.Glob;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -139,7 +139,7 @@ public final class ChangeSearch {
     Writers writers = requireNonNull(searched);
     Known<Boolean> found =
         RecordedLines.any(history, writers, writers.readWhole(), filter::matches, maxRecords);
-    missing.addAll(Lack.missing(found.lacks()));
+    missing.addAll(MissingEvidence.missing(found.lacks()));
     require(
         found.value() || !found.lacks().isEmpty(),
         "no line %s is on record, at any time%s",

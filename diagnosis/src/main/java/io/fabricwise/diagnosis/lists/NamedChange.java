@@ -5,7 +5,7 @@ import static io.fabricwise.model.Checks.require;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Source;
@@ -128,7 +128,7 @@ final class NamedChange {
                 || isBehind(history, why.device()),
             "no record %s is known",
             text);
-        yield new Known<>(Optional.empty(), List.of(Lack.of(why)));
+        yield new Known<>(Optional.empty(), List.of(MissingEvidence.of(why)));
       }
     };
   }
@@ -202,7 +202,7 @@ final class NamedChange {
         return Known.fully(found.records().stream().map(Vertex::id).toList());
       } else if (next == null || page == MAX_PAGES) {
         require(!found.complete(), "no line %s is recorded: 'changes' lists those that are", text);
-        return new Known<>(List.of(), found.missing().stream().map(Lack::of).toList());
+        return new Known<>(List.of(), found.missing().stream().map(MissingEvidence::of).toList());
       }
     }
   }

@@ -7,7 +7,7 @@ import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.answer.Missing;
@@ -95,7 +95,7 @@ public final class PacketSearch {
     if (scope.counts().addUp(span.since(), span.until())) {
       return new Others(since, needed);
     }
-    Lack.missing(scope.counts().everywhere(span.since(), span.until()).lacks())
+    MissingEvidence.missing(scope.counts().everywhere(span.since(), span.until()).lacks())
         .forEach(missing -> needed.add(missing.device()));
     Iterator<Result<Counts.PairRow>> results =
         scope
@@ -202,17 +202,17 @@ public final class PacketSearch {
     List<Packet> listed = packets.subList(Math.max(0, packets.size() - limit), packets.size());
 
     long from = listed.size() < packets.size() ? listed.getFirst().time() : span.since();
-    List<Lack> lacks = new ArrayList<>(scope.paths().lacks(from, span.until()));
+    List<MissingEvidence> lacks = new ArrayList<>(scope.paths().lacks(from, span.until()));
     scope
         .paths()
         .during(from, span.until())
         .flatMap(phase -> phase.unmodelled().stream())
-        .forEach(place -> lacks.add(Lack.of(place.device(), Reason.UNMODELLED)));
+        .forEach(place -> lacks.add(MissingEvidence.of(place.device(), Reason.UNMODELLED)));
     for (Found each : found) {
       String device = each.device();
       Coverage coverage = each.coverage();
       if (each.siftedFrom() > from) {
-        lacks.add(Lack.of(device, Reason.TOO_LARGE));
+        lacks.add(MissingEvidence.of(device, Reason.TOO_LARGE));
       }
       Optional<Reason> unknown =
           switches.contains(device)
@@ -228,9 +228,9 @@ public final class PacketSearch {
                               || others.needed().contains(device));
       unknown
           .or(() -> shed(coverage, from, span.until()))
-          .ifPresent(reason -> lacks.add(Lack.of(device, reason, coverage.completeThrough())));
+          .ifPresent(reason -> lacks.add(MissingEvidence.of(device, reason, coverage.completeThrough())));
     }
-    List<Missing> missing = Lack.missing(lacks);
+    List<Missing> missing = MissingEvidence.missing(lacks);
     return new Known<>(
         new PacketList(
             missing,

@@ -1,7 +1,7 @@
 package io.fabricwise.diagnosis.lists;
 
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Missing;
@@ -69,7 +69,7 @@ final class RecordedLines {
       }
     }
     spans.forEach(span -> missing.add(new Missing(span.first().device(), Reason.TOO_LARGE)));
-    List<Lack> lacks = missing.stream().map(Lack::of).toList();
+    List<MissingEvidence> lacks = missing.stream().map(MissingEvidence::of).toList();
     return new Known<>(false, lacks);
   }
 }

@@ -3,7 +3,7 @@ package io.fabricwise.diagnosis.lists;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.Times;
@@ -38,7 +38,7 @@ public final class TrafficSearch {
     long until = span.until();
     Known<PairCounts> all = scope.counts().everywhere(since, until);
     PairCounts counts = all.value();
-    List<Lack> lacks = new ArrayList<>(scope.paths().lacks(since, until));
+    List<MissingEvidence> lacks = new ArrayList<>(scope.paths().lacks(since, until));
     lacks.addAll(all.lacks());
     if (!counts.areKept()) {
       lacks.add(scope.uncounted());
@@ -62,7 +62,7 @@ public final class TrafficSearch {
     }
     return new Known<>(
         new TrafficChart(
-            Lack.missing(lacks),
+            MissingEvidence.missing(lacks),
             span.window(),
             counts.spans(since, until, (until - since) / MAX_SPANS),
             gaps.stream().distinct().toList()),

@@ -5,7 +5,7 @@ import io.fabricwise.diagnosis.loss.Incidents.Explained;
 import io.fabricwise.diagnosis.loss.tables.Rerouted;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.trace.Findings;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.CauseRelation;
@@ -34,8 +34,8 @@ record LookAhead(Known<Explained> then, long moment, String device) {
   }
 
   Known<Explained> inFlight() {
-    List<Lack> lacks = new ArrayList<>(then.lacks());
-    lacks.add(Lack.of(device, Reason.IN_FLIGHT));
+    List<MissingEvidence> lacks = new ArrayList<>(then.lacks());
+    lacks.add(MissingEvidence.of(device, Reason.IN_FLIGHT));
     return new Known<>(then.value(), lacks);
   }
 
@@ -93,7 +93,7 @@ record LookAhead(Known<Explained> then, long moment, String device) {
         lacksOfBoth(then, after));
   }
 
-  private static List<Lack> lacksOfBoth(Known<?> one, Known<?> other) {
+  private static List<MissingEvidence> lacksOfBoth(Known<?> one, Known<?> other) {
     return Stream.concat(one.lacks().stream(), other.lacks().stream()).toList();
   }
 

@@ -19,7 +19,7 @@ import io.fabricwise.diagnosis.loss.tables.StartUp;
 import io.fabricwise.diagnosis.loss.tables.Transients;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
 /** Sets a window's loss that is no outage apart: transients, start-up, and what clocks make up. */
 final class PassingLoss implements RecordedForwarding.Passing {
   /** What was missing to judge a leak. It matters only if nothing later is the answer. */
-  private record Doubt(Leak leak, List<Lack> lacks) {}
+  private record Doubt(Leak leak, List<MissingEvidence> lacks) {}
 
   private final List<Leak> lasting = new ArrayList<>();
   private final List<Leak> transients = new ArrayList<>();
@@ -131,7 +131,7 @@ final class PassingLoss implements RecordedForwarding.Passing {
   }
 
   /** What was missing to judge the leaks that outlast a moment. */
-  List<Lack> lacksAfter(long time) {
+  List<MissingEvidence> lacksAfter(long time) {
     return doubts.stream()
         .filter(it -> it.leak().to() > time)
         .flatMap(it -> it.lacks().stream())

@@ -3,7 +3,7 @@ package io.fabricwise.diagnosis.read;
 import java.util.List;
 
 /** What a stage found. It may be relied on only if it lacked nothing. */
-public record Known<T>(T value, List<Lack> lacks) {
+public record Known<T>(T value, List<MissingEvidence> lacks) {
   public Known {
     lacks = List.copyOf(lacks);
   }

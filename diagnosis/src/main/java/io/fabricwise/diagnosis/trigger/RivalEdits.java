@@ -5,7 +5,7 @@ import io.fabricwise.diagnosis.loss.tables.Spell;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Ancestry.Link;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Proof;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
@@ -44,7 +44,7 @@ public final class RivalEdits {
     Map<RecordId, Link> origins = Origins.byRecord(ancestry, records);
 
     List<RootCause> rivals = new ArrayList<>(trigger.map(Trigger::rivals).orElse(List.of()));
-    List<Lack> lacks = new ArrayList<>();
+    List<MissingEvidence> lacks = new ArrayList<>();
     Set<RecordId> doubted = new HashSet<>();
     for (StateRecord taken : records) {
       if (origins.get(taken.id()) instanceof Link.To(StateRecord origin)
@@ -55,7 +55,7 @@ public final class RivalEdits {
         for (StateRecord other : Origins.byAnyReading(ancestry, readings)) {
           if (!other.id().equals(origin.id()) && doubted.add(other.id())) {
             // A rival that is named as well leaves the doubt whether the other should be.
-            lacks.add(Lack.of((inProof ? taken : other).device(), Reason.UNRECORDED));
+            lacks.add(MissingEvidence.of((inProof ? taken : other).device(), Reason.UNRECORDED));
             if (!named.contains(other.id())) {
               rivals.add(Triggers.asCause(other, taken));
             }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.read.Durations;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Result;
@@ -183,7 +183,7 @@ final class SilentPlaces {
   }
 
   /** What keeps {@link #received} from being known, while the packets could reach the switches. */
-  List<Lack> lacksOfReceived(List<String> places, List<Interval> intervals) {
+  List<MissingEvidence> lacksOfReceived(List<String> places, List<Interval> intervals) {
     OtherSwitches others = new OtherSwitches(counts, intervals);
     others.ask(places);
     return others.lacksOnTheWay(intervals.getFirst().from, intervals.getLast().to);

@@ -1,7 +1,7 @@
 package io.fabricwise.diagnosis.loss.counts;
 
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -29,7 +29,7 @@ final class Turns {
    * unknown of a switch's counts where it takes that switch to have lost none.
    */
   Known<List<Run>> split(List<Run> found) {
-    List<Lack> lacks = new ArrayList<>();
+    List<MissingEvidence> lacks = new ArrayList<>();
     List<Run> runs = new ArrayList<>(found);
     while (!runs.isEmpty()) {
       Run last = runs.getLast();
@@ -49,7 +49,7 @@ final class Turns {
   }
 
   /** Two runs, of which the second is shorter than this one; or none. */
-  private List<Run> split(Run run, String place, List<Lack> lacks) {
+  private List<Run> split(Run run, String place, List<MissingEvidence> lacks) {
     List<Interval> all = SilentPlaces.latest(run.intervals);
     List<Interval> own = silent.lossyAt(place, all);
     if (own.isEmpty()) {
@@ -85,7 +85,7 @@ final class Turns {
         new Run(rest, rest.getFirst().from, run.isOver(), silent.of(rest, shortfall::lost)));
   }
 
-  private List<Lack> unknown(List<String> places, List<Interval> quiet) {
+  private List<MissingEvidence> unknown(List<String> places, List<Interval> quiet) {
     return silent.received(places, quiet).isPresent()
         ? List.of()
         : silent.lacksOfReceived(places, quiet);

@@ -7,7 +7,7 @@ import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
 import io.fabricwise.diagnosis.loss.tables.PairPaths;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Counts;
@@ -24,7 +24,7 @@ final class Uncounted {
    * @param excused whether it is only the edge of a death, or of the start of recording. Sums lack
    *     it like any other, but no verdict waits for it
    */
-  record Span(long from, long to, Lack lack, boolean excused) {
+  record Span(long from, long to, MissingEvidence lack, boolean excused) {
     String device() {
       return lack.missing().device();
     }
@@ -106,7 +106,7 @@ final class Uncounted {
                 new Span(
                     part.getKey().lowerEndpoint(),
                     part.getKey().upperEndpoint(),
-                    Lack.of(device, part.getValue().reason(), known.completeThrough() + 1),
+                    MissingEvidence.of(device, part.getValue().reason(), known.completeThrough() + 1),
                     part.getValue().excused()))
         .toList();
   }

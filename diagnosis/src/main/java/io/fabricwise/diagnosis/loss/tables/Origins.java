@@ -7,7 +7,7 @@ import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Ancestry.Link;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -62,10 +62,10 @@ public final class Origins {
   /** The ends of these records' chains of triggers, in order, and where a chain broke off. */
   public static Known<List<StateRecord>> of(Ancestry ancestry, Collection<StateRecord> records) {
     Collection<Link> links = byRecord(ancestry, records).values();
-    List<Lack> lacks = new ArrayList<>();
+    List<MissingEvidence> lacks = new ArrayList<>();
     for (Link link : links) {
       if (link instanceof Link.Broken(Missing missing)) {
-        lacks.add(Lack.of(missing));
+        lacks.add(MissingEvidence.of(missing));
       }
     }
     return new Known<>(

@@ -3,7 +3,7 @@ package io.fabricwise.diagnosis.loss.tables;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.read.Ancestry;
-import io.fabricwise.diagnosis.read.Lack;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.rules.forwarding.Entry;
@@ -40,7 +40,7 @@ public final class Recoveries {
   }
 
   /** What is lacking if a leak is still open, and may yet turn out to be one of those. */
-  public Optional<Lack> undecided(Leak leak) {
+  public Optional<MissingEvidence> undecided(Leak leak) {
     if (!leak.isOpen() || !isBriefAndOnTwoDevices(leak)) {
       return Optional.empty();
     }
@@ -52,7 +52,7 @@ public final class Recoveries {
         .filter(
             up -> failures.stream().anyMatch(down -> down.tuple().key().equals(up.tuple().key())))
         .findFirst()
-        .map(_ -> Lack.of(leak.site().device(), Reason.IN_FLIGHT).avoidedBy(leak.from() - 1));
+        .map(_ -> MissingEvidence.of(leak.site().device(), Reason.IN_FLIGHT).avoidedBy(leak.from() - 1));
   }
 
   private static boolean isBriefAndOnTwoDevices(Leak leak) {

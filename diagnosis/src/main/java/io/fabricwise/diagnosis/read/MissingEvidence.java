@@ -10,29 +10,29 @@ import java.util.List;
  * @param avoidedBy the latest end of a window that would not need it; 0 if there is none
  * @param forGood whether waiting would not bring it, so that an old window may be shortened too
  */
-public record Lack(Missing missing, long avoidedBy, boolean forGood) {
-  public static Lack of(Missing missing) {
-    return new Lack(missing, 0, false);
+public record MissingEvidence(Missing missing, long avoidedBy, boolean forGood) {
+  public static MissingEvidence of(Missing missing) {
+    return new MissingEvidence(missing, 0, false);
   }
 
-  public static Lack of(String device, Reason reason) {
+  public static MissingEvidence of(String device, Reason reason) {
     return of(new Missing(device, reason));
   }
 
   /** A stream that is only behind has all that a window ending at {@code mark} needs. */
-  public static Lack of(String device, Reason reason, long mark) {
+  public static MissingEvidence of(String device, Reason reason, long mark) {
     return of(device, reason).avoidedBy(reason == Reason.LAGGING ? mark : 0);
   }
 
-  public Lack avoidedBy(long end) {
-    return new Lack(missing, end, forGood);
+  public MissingEvidence avoidedBy(long end) {
+    return new MissingEvidence(missing, end, forGood);
   }
 
-  public static List<Lack> expired(List<Lack> lacks) {
+  public static List<MissingEvidence> expired(List<MissingEvidence> lacks) {
     return lacks.stream().filter(lack -> lack.missing.reason() == Reason.EXPIRED).toList();
   }
 
-  public static List<Missing> missing(List<Lack> lacks) {
-    return lacks.stream().map(Lack::missing).distinct().sorted().toList();
+  public static List<Missing> missing(List<MissingEvidence> lacks) {
+    return lacks.stream().map(MissingEvidence::missing).distinct().sorted().toList();
   }
 }

@@ -233,8 +233,8 @@ final class RackListings {
     Probe changing = new Probe(Relations.INVENTORY_DEVICE, Relations.ATTACHMENT, byNumber(listed));
     List<Prefix> enclosing = around(listed);
     List<StateRecord> moves = moves(listed);
-    Whereabouts unlisted =
-        new Whereabouts.Search(history, until, prefix, enclosing, moves, further)
+    UnlistedRackLocator unlisted =
+        new UnlistedRackLocator.Search(history, until, prefix, enclosing, moves, further)
             .during(unlistedTimes);
     return AddressTenure.of(listed, inside(listed), writtenBy).stream()
         .filter(part -> part.from() <= until && since < part.to())
@@ -297,14 +297,14 @@ final class RackListings {
             moves.getFirst().time()));
   }
 
-  private Optional<Endpoint.Changing> straying(Listed rack, Whereabouts unlisted) {
+  private Optional<Endpoint.Changing> straying(Listed rack, UnlistedRackLocator unlisted) {
     if (unlisted.stays().isEmpty()) {
       return Optional.empty();
     }
     KeyFilter key = byNumber(rack).where("prefix", prefix(rack));
     return Optional.of(
         new Endpoint.Changing(
-            new Probe(Relations.INVENTORY_DEVICE, Whereabouts.RELATION, key),
+            new Probe(Relations.INVENTORY_DEVICE, UnlistedRackLocator.RELATION, key),
             unlisted.switchesFrom(since),
             0));
   }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stays in order, each until the next
  */
-public record Whereabouts(List<Stay> stays) {
+public record UnlistedRackLocator(List<Stay> stays) {
   /** The relation under which a trace reads them. Nobody records it. */
   static final String RELATION = "whereabouts";
 
@@ -98,12 +98,12 @@ public record Whereabouts(List<Stay> stays) {
       List<StateRecord> moves,
       List<Listed> further) {
 
-    Whereabouts during(RangeSet<Long> unlisted) {
+    UnlistedRackLocator during(RangeSet<Long> unlisted) {
       RangeSet<Long> breaks = TreeRangeSet.create();
       unlisted.asRanges().stream()
           .filter(each -> each.lowerEndpoint() <= until)
           .forEach(each -> breaks.add(withItsAttachments(each)));
-      return new Whereabouts(breaks.asRanges().stream().flatMap(it -> stays(it).stream()).toList());
+      return new UnlistedRackLocator(breaks.asRanges().stream().flatMap(it -> stays(it).stream()).toList());
     }
 
     /** A rack's tuples are removed one by one, and written one by one. */

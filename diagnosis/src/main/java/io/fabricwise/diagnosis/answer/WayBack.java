@@ -66,7 +66,9 @@ final class WayBack {
                           all.add(
                               new Replies(
                                   flow, share / there.size(), divertedSince(path, server, time))),
-                      () -> lacks.add(MissingEvidence.of(Relations.INVENTORY_DEVICE, Reason.UNRECORDED))));
+                      () ->
+                          lacks.add(
+                              MissingEvidence.of(Relations.INVENTORY_DEVICE, Reason.UNRECORDED))));
       HeaderSet staying = trace.sentTo(end -> end.outcome() != null && !elsewhere.test(end));
       List<Prefix> virtual =
           path.at(time).diverted().stream()

@@ -7,8 +7,8 @@ import io.fabricwise.diagnosis.loss.counts.PairCounts;
 import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Spellings;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.PacketList;
@@ -228,7 +228,8 @@ public final class PacketSearch {
                               || others.needed().contains(device));
       unknown
           .or(() -> shed(coverage, from, span.until()))
-          .ifPresent(reason -> lacks.add(MissingEvidence.of(device, reason, coverage.completeThrough())));
+          .ifPresent(
+              reason -> lacks.add(MissingEvidence.of(device, reason, coverage.completeThrough())));
     }
     List<Missing> missing = MissingEvidence.missing(lacks);
     return new Known<>(

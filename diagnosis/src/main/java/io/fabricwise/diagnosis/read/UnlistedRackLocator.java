@@ -103,7 +103,8 @@ public record UnlistedRackLocator(List<Stay> stays) {
       unlisted.asRanges().stream()
           .filter(each -> each.lowerEndpoint() <= until)
           .forEach(each -> breaks.add(withItsAttachments(each)));
-      return new UnlistedRackLocator(breaks.asRanges().stream().flatMap(it -> stays(it).stream()).toList());
+      return new UnlistedRackLocator(
+          breaks.asRanges().stream().flatMap(it -> stays(it).stream()).toList());
     }
 
     /** A rack's tuples are removed one by one, and written one by one. */

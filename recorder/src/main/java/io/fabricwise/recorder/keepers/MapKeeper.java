@@ -46,7 +46,8 @@ public final class MapKeeper implements Closeable {
   public MapKeeper(ClusterFolder folder, StreamNode node) {
     this.folder = folder;
     this.node = node;
-    membership = new RaftMembership(node, folder.dataDir(node.self()).resolve("keeper"), this::post);
+    membership =
+        new RaftMembership(node, folder.dataDir(node.self()).resolve("keeper"), this::post);
     http = Suppliers.memoize(() -> Channels.http(folder));
   }
 

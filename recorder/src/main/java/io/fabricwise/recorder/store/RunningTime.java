@@ -2,8 +2,8 @@ package io.fabricwise.recorder.store;
 
 import com.google.common.primitives.Longs;
 import io.fabricwise.model.Times;
-import io.fabricwise.recorder.store.blockstore.Key;
 import io.fabricwise.recorder.store.blockstore.BlockStore;
+import io.fabricwise.recorder.store.blockstore.Key;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.fabricwise.model.history.Forgotten;
-import io.fabricwise.recorder.store.blockstore.Key;
 import io.fabricwise.recorder.store.blockstore.BlockStore;
+import io.fabricwise.recorder.store.blockstore.Key;
 import java.util.Arrays;
 
 /**

@@ -23,8 +23,8 @@ import io.fabricwise.model.history.Read;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.RackPair;
 import io.fabricwise.recorder.store.block.Compression;
-import io.fabricwise.recorder.store.blockstore.Key;
 import io.fabricwise.recorder.store.blockstore.BlockStore;
+import io.fabricwise.recorder.store.blockstore.Key;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -154,7 +154,8 @@ class BlockStoreFuzzTest extends FuzzSuite {
       }
       List.of(state, counts, packets).forEach(log -> StoreRig.markAndConfirm(log, END));
     }
-    return new BlockStore(directory.resolve("state"), directory.resolve("counts"), 0, BlockStore.Mode.OPEN);
+    return new BlockStore(
+        directory.resolve("state"), directory.resolve("counts"), 0, BlockStore.Mode.OPEN);
   }
 
   static ByteString route(int seq) {

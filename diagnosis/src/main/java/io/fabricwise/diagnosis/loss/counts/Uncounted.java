@@ -106,7 +106,8 @@ final class Uncounted {
                 new Span(
                     part.getKey().lowerEndpoint(),
                     part.getKey().upperEndpoint(),
-                    MissingEvidence.of(device, part.getValue().reason(), known.completeThrough() + 1),
+                    MissingEvidence.of(
+                        device, part.getValue().reason(), known.completeThrough() + 1),
                     part.getValue().excused()))
         .toList();
   }

@@ -52,7 +52,10 @@ public final class Recoveries {
         .filter(
             up -> failures.stream().anyMatch(down -> down.tuple().key().equals(up.tuple().key())))
         .findFirst()
-        .map(_ -> MissingEvidence.of(leak.site().device(), Reason.IN_FLIGHT).avoidedBy(leak.from() - 1));
+        .map(
+            _ ->
+                MissingEvidence.of(leak.site().device(), Reason.IN_FLIGHT)
+                    .avoidedBy(leak.from() - 1));
   }
 
   private static boolean isBriefAndOnTwoDevices(Leak leak) {

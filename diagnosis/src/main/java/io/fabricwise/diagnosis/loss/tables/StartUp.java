@@ -3,8 +3,8 @@ package io.fabricwise.diagnosis.loss.tables;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
-import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Marks;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Cause;
 import io.fabricwise.model.Relations;
@@ -56,7 +56,8 @@ public final class StartUp {
     long settled = inService + Durations.TRANSIENT;
     if (leak.to() > Math.max(until, settled)) {
       boolean young = leak.isOpen() && path.until() < settled;
-      return new Known<>(false, young ? List.of(MissingEvidence.of(device, Reason.IN_FLIGHT)) : List.of());
+      return new Known<>(
+          false, young ? List.of(MissingEvidence.of(device, Reason.IN_FLIGHT)) : List.of());
     }
     Known<List<StateRecord>> origins = Origins.of(ancestry, leak.endedBy());
     List<StateRecord> ends =

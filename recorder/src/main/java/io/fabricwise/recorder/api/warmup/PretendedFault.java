@@ -22,8 +22,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@link WarmUpQueries} question's view of the history, in which a switch began to drop packets at some
- * moment. It lies above every cache, so no other question can see it.
+ * One {@link WarmUpQueries} question's view of the history, in which a switch began to drop packets
+ * at some moment. It lies above every cache, so no other question can see it.
  */
 final class PretendedFault implements History {
   private static final long SEQ_OFFSET = 1L << 50;

@@ -68,7 +68,8 @@ public final class WarmUpQueries implements AutoCloseable {
   private int undecided;
 
   /** {@code realQuestions} counts those that the node has been asked. They are practice too. */
-  public WarmUpQueries(History history, Copies copies, LongSupplier realQuestions, Streams streams) {
+  public WarmUpQueries(
+      History history, Copies copies, LongSupplier realQuestions, Streams streams) {
     this.streams = streams;
     this.copies = copies;
     this.history = history;

@@ -3,8 +3,8 @@ package io.fabricwise.recorder.store.blockstore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.fabricwise.recorder.store.blockstore.Key.Section;
 import io.fabricwise.recorder.store.blockstore.BlockStoreException.Kind;
+import io.fabricwise.recorder.store.blockstore.Key.Section;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,7 +84,8 @@ public final class BlockStore implements AutoCloseable {
   /** Counts get a folder of their own, so that their share of the disk can be seen. */
   public BlockStore(Path directory, Path countsDirectory, long cacheBytes, Mode mode) {
     if (mode != Mode.CREATE && Files.notExists(directory.resolve("CURRENT"))) {
-      throw new BlockStoreException(Kind.DAMAGED, directory.resolve("CURRENT") + " is missing", null);
+      throw new BlockStoreException(
+          Kind.DAMAGED, directory.resolve("CURRENT") + " is missing", null);
     }
     NativeLibrary.load();
     cache = new Decoded(cacheBytes);

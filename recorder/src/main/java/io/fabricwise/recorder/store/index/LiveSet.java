@@ -2,8 +2,8 @@ package io.fabricwise.recorder.store.index;
 
 import io.fabricwise.model.codec.Wire;
 import io.fabricwise.recorder.store.block.Compression;
-import io.fabricwise.recorder.store.blockstore.Key;
 import io.fabricwise.recorder.store.blockstore.BlockStore;
+import io.fabricwise.recorder.store.blockstore.Key;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

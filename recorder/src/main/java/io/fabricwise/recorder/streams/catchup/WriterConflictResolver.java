@@ -34,7 +34,8 @@ public final class WriterConflictResolver {
   private final Stragglers stragglers;
   private final Set<String> yielding = new HashSet<>();
 
-  public WriterConflictResolver(Host host, Replica replica, Term term, CatchUpState standing, Stragglers stragglers) {
+  public WriterConflictResolver(
+      Host host, Replica replica, Term term, CatchUpState standing, Stragglers stragglers) {
     this.host = host;
     this.replica = replica;
     this.acceptor = new Acceptor(replica, Long.MAX_VALUE);

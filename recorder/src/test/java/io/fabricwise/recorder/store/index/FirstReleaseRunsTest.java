@@ -26,7 +26,8 @@ class FirstReleaseRunsTest {
   @Test
   void aDenyWithoutADestinationIsFoundAlsoOnceItsRunHasBeenRewritten() {
     try (BlockStore blockStore =
-        new BlockStore(folder.resolve("state"), folder.resolve("counts"), 1 << 20, BlockStore.Mode.CREATE)) {
+        new BlockStore(
+            folder.resolve("state"), folder.resolve("counts"), 1 << 20, BlockStore.Mode.CREATE)) {
       writeRun(
           blockStore,
           List.of(

@@ -31,7 +31,8 @@ class IndexingOnceTest {
   @Test
   void olderRowsAreVisitedOnceAndOnlyWhenAReadNeedsThem() {
     try (BlockStore blockStore =
-        new BlockStore(folder.resolve("state"), folder.resolve("counts"), 1 << 20, BlockStore.Mode.CREATE)) {
+        new BlockStore(
+            folder.resolve("state"), folder.resolve("counts"), 1 << 20, BlockStore.Mode.CREATE)) {
       StateIndex index = new StateIndex(blockStore, 1, new OpenRuns(1 << 20));
 
       index.onSealed(rows, 500, 600);

@@ -6,6 +6,6 @@
 
 **Cause.** `SwitchDifferences` compared the entries under a kept difference only if it was not empty. The destination's was empty until the permit arrived, so the repeated replay left the permit in place.
 
-**Fix.** The entries are compared under every kept difference. What that costs a hit has not been measured.
+**Fix.** The entries are compared under every kept difference. What that costs a hit has not been measured. `Judgement` has since been [deleted](../decisions/judging-an-outage-once.md#why-it-was-deleted).
 
-**Test.** `KeptDifferencesTest.theLinesOwnPermitArrivesLateAndHidesAFilter`.
+**Test.** `LaterSecondCauseTest.theLinesOwnPermitArrivesLateAndHidesAFilter`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Grounds` leaves out the switches' entries, since each asker traces the replays again. But a trace meets only the switches on the way, and a rule may read any.
 
-**Fix.** A search is not kept if a replay's rules read a switch's table.
+**Fix.** A search is not kept if a replay's rules read a switch's table. `Judgement` has since been [deleted](../decisions/judging-an-outage-once.md#why-it-was-deleted).
 
-**Test.** `KeptDifferencesTest.aPortThatOnlyTheReplaysRulesReadGoesDown`.
+**Test.** `LaterSecondCauseTest.aPortThatOnlyTheReplaysRulesReadGoesDown`.

@@ -4,6 +4,6 @@
 
 **Cause.** `Grounds` counts a switch's entries only while candidates are explored, and `RecordedState` noted a key only at its first read. An entry that was first read elsewhere, and then used in the exploring, was never checked for a later asker.
 
-**Fix.** Every use notes the key. No pinned answer or count changed.
+**Fix.** The first fix noted the key at each use in `RecordedState`, and was incomplete: `BatchedReads.readVersions` and `KeyEvidence` had memos too. `Judgement` and `Grounds` were then [deleted](../decisions/judging-an-outage-once.md#why-it-was-deleted).
 
-**Test.** `GroundsTest`. It was not run without the fix.
+**Test.** `AskingAgainTest` compares one node's answers at several moments with a new node's. No test showed a wrong answer from this cause.

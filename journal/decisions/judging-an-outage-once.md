@@ -1,4 +1,6 @@
-# An outage is judged once for a pair, and not for all its pairs
+# Judging an outage once was built, and deleted
+
+**Every question about an open fault makes its own search.** [The last section](#why-it-was-deleted) says why; the others describe the code as it was at c910bd94.
 
 ## The problem
 
@@ -66,3 +68,30 @@ Every asker has to look at about 250 keys of the control plane and 186 switches,
 | Repeating a search is what makes it dear under load | Live, half of it was [late statements](statements-from-before-the-loss.md), which the harness does not show |
 | Five in six repeated questions would hit | Half do. Each of five nodes searches first, and a deploy of any app ends every judgement |
 | A hit that runs its own replays is cheap | They were three quarters of it |
+
+## Why it was deleted
+
+A judgement was right only if its search had noted every key that it rested on. But the search has a dozen memos of its own, and the noting was above them, and counted a switch's entries in one step alone.
+So a key that one step had read went unnoted when another found it in a memo. [W4812](../bugs/W4812-grounds-missed-an-entry-read-earlier.md)'s fix closed three such memos. `BatchedReads.readVersions` and `KeyEvidence` were still open, and any new memo would have been another.
+
+| Option | Outcome |
+|---|---|
+| Note in each memo | No. Nothing shows when the list is whole, and it had given three bugs in two hours |
+| Note below all the memos, with every entry | No. Every spine's route would be a ground, and a tag or a reroute anywhere would end the judgement |
+| **Delete it** | Chosen. `experiments/judged-outages/` has the code |
+
+| | Effect |
+|---|---|
+| Repeated questions about one pair | They lose the 12 to 26% of their searches' time that is measured above. In the live run at 7ff144fe, hits were 6% of the searches' CPU in the storms' seconds |
+| A storm's questions | They no longer note keys or build a judgement that nobody asks for. That was 2.3% of the live search for `Judgement.of`, and a pass with it took up to 0.9 MB more |
+| The heap | A hundredth of it is free again |
+| The code | 450 lines in three classes, and calls in twelve others |
+
+Answers are the same. The search still ignores a remark that is late or wrong. The tests' stories stay as `AskingAgainTest` and `LaterSecondCauseTest`, which compare one node's answers at several moments with a new node's.
+
+**The other two ways of sparing work were read for the same hole.**
+
+| | What it notes, and where | Finding |
+|---|---|---|
+| `QuietInputs` | A replay's `Reliance`, at every lookup of its rules, above the recorded state's memos | None. A replay's own memos belong to one `Reliance`, and nothing outlives the question |
+| `SharedFindings` | Each device whose history is read, below all the search's memos | None in the memos. A kept rulebook still asks for each app's coverage |

@@ -306,7 +306,6 @@ final class DeployAudit {
     List<StateRecord> changes = new ArrayList<>();
     Map<DeviceKey, Tuple> held = new HashMap<>();
     ControlHistory then = enoughOfThePast(sample);
-    past.reads().grounds().holdFrom(then.equals(past) ? Long.MAX_VALUE : then.time() + 1);
     for (StateRecord version : then.state().versions(sample.keys(), deploy.time() - 1, false)) {
       Tuple now = version.op().adds() ? version.tuple() : null;
       Tuple before = held.put(DeviceKey.of(version), now);

@@ -42,7 +42,6 @@ final class QuietInputs {
   private final ControlHistory past;
   private final BatchedReads reads;
   private final PendingChanges pending;
-  private final long caused;
   private final List<Long> times;
 
   /**
@@ -53,7 +52,6 @@ final class QuietInputs {
   QuietInputs(ControlHistory past, PendingChanges pending, @Nullable Long began, long caused) {
     this.past = past;
     this.pending = pending;
-    this.caused = caused;
     reads = past.reads();
     long halfWay = caused + (past.time() - caused) / 2;
     times =
@@ -94,14 +92,7 @@ final class QuietInputs {
 
   /** False says nothing. */
   boolean include(Trial trial) {
-    for (long time : timesFor(trial)) {
-      if (reads.complete(() -> areQuietSince(time, trial))) {
-        // Half way to an earlier moment, less may have been stated.
-        reads.grounds().holdFrom(time + Math.max(0, time - caused));
-        return true;
-      }
-    }
-    return false;
+    return timesFor(trial).stream().anyMatch(it -> reads.complete(() -> areQuietSince(it, trial)));
   }
 
   private List<Long> timesFor(Trial trial) {

@@ -175,7 +175,6 @@ public final class Continuity {
 
   private Optional<StateRecord> removal(StateRecord held, Restart restart) {
     reads.spend(1);
-    reads.grounds().holdOnlyNow();
     Optional<StateRecord> known = removals.get(held.id());
     if (known != null) {
       return known;

@@ -11,7 +11,6 @@ public final class Effort {
 
   private int replays;
   private int restarts;
-  private int searchesSpared;
 
   public <T> T of(Supplier<T> question) {
     return ScopedValue.where(CURRENT, this).call(question::get);
@@ -25,17 +24,6 @@ public final class Effort {
   /** How often the question, its search for loss or its search for causes began again. */
   public int restarts() {
     return restarts;
-  }
-
-  /** How often another question's judgement of the outage held. */
-  public int searchesSpared() {
-    return searchesSpared;
-  }
-
-  public static void sparedASearch() {
-    if (CURRENT.isBound()) {
-      CURRENT.get().searchesSpared++;
-    }
   }
 
   public static void replayed() {

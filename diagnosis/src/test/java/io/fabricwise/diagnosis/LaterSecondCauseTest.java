@@ -6,17 +6,17 @@ import static io.fabricwise.diagnosis.TinyFabric.portDown;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.diagnosis.memory.Effort;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.History;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A line shuts the source's switch. After second 55, undoing it alone no longer ends the loss. */
-class KeptDifferencesTest extends CauseCase {
+class LaterSecondCauseTest extends CauseCase {
   private static final String RULES =
       """
       relation block(name: text).
@@ -25,13 +25,17 @@ class KeptDifferencesTest extends CauseCase {
 
   private final Diagnoser sharing = new Diagnoser();
 
-  private boolean isSpared(int moment) {
+  /** One node answers for each moment as a node that was never asked would. */
+  private List<Answer> askAt(int... moments) {
     History history = fabric.through(200);
-    Question question = Question.of("0", "2").during(instant(0), instant(moment));
-    Effort effort = new Effort();
-    Answer shared = effort.of(() -> sharing.why(new HeldInMemory(history), question));
-    assertThat(Json.write(shared)).isEqualTo(Json.write(new Diagnoser().why(history, question)));
-    return effort.searchesSpared() > 0;
+    List<Answer> answers = new ArrayList<>();
+    for (int moment : moments) {
+      Question question = Question.of("0", "2").during(instant(0), instant(moment));
+      Answer shared = sharing.why(new HeldInMemory(history), question);
+      assertThat(Json.write(shared)).isEqualTo(Json.write(new Diagnoser().why(history, question)));
+      answers.add(shared);
+    }
+    return answers;
   }
 
   @Test
@@ -51,8 +55,10 @@ class KeptDifferencesTest extends CauseCase {
             new Source.Event("link_down", List.of("tor-3", "agg-1-0"), ""));
     fabric.at(56).settle("tor-0", "tor-2");
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isFalse();
+    List<Answer> answers = askAt(50, 60);
+
+    assertThat(answers.getFirst().causes()).hasSize(1);
+    assertThat(answers.getLast().causes()).hasSize(2);
   }
 
   @Test
@@ -68,8 +74,9 @@ class KeptDifferencesTest extends CauseCase {
     app.put(10, line("block", "a"));
     fabric.at(57).insert("tor-2", deny(rack(2), 0), new Source.Line("tor-2.conf", 1, "r9", "", ""));
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(52)).isTrue();
-    assertThat(isSpared(60)).isFalse();
+    List<Answer> answers = askAt(50, 52, 60);
+
+    assertThat(answers.getFirst().causes()).hasSize(1);
+    assertThat(answers.getLast().causes()).hasSize(2);
   }
 }

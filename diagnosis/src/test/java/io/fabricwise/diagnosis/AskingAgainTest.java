@@ -6,7 +6,6 @@ import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.diagnosis.memory.Effort;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Question;
@@ -15,8 +14,8 @@ import io.fabricwise.model.history.History;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A line of second 10 shuts the source's switch, and that outage is judged once. */
-class JudgedOutagesTest extends CauseCase {
+/** A line of second 10 shuts the source's switch, and one node is asked at several moments. */
+class AskingAgainTest extends CauseCase {
   private static final String RULES =
       """
       relation block(name: text | ticket: int).
@@ -28,7 +27,7 @@ class JudgedOutagesTest extends CauseCase {
   private final RuleApp app = new RuleApp(fabric, RULES);
   private final Diagnoser sharing = new Diagnoser();
 
-  JudgedOutagesTest() {
+  AskingAgainTest() {
     app.put(10, block("a", 1));
   }
 
@@ -36,40 +35,36 @@ class JudgedOutagesTest extends CauseCase {
     return Tuple.of("block", Map.of("name", name), Map.of("ticket", ticket));
   }
 
-  private boolean isSpared(int moment) {
-    return isSpared(fabric.through(200), moment);
+  private void askAt(int... moments) {
+    for (int moment : moments) {
+      ask(fabric.through(200), moment);
+    }
   }
 
-  /** Whether no search was made. Either way the answer is that of a node which was never asked. */
-  private boolean isSpared(History history, int moment) {
+  /** The answer has to be that of a node which was never asked. */
+  private void ask(History history, int moment) {
     Question question = Question.of("0", "2").during(instant(0), instant(moment));
-    Effort effort = new Effort();
-    assertThat(Json.write(effort.of(() -> sharing.why(new HeldInMemory(history), question))))
+    assertThat(Json.write(sharing.why(new HeldInMemory(history), question)))
         .isEqualTo(Json.write(new Diagnoser().why(history, question)));
-    return effort.searchesSpared() > 0;
   }
 
   @Test
-  void laterAndEarlierMomentsNeedNoSearch() {
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isTrue();
-    assertThat(isSpared(20)).isTrue();
+  void laterAndEarlierMomentsAreAnsweredAlike() {
+    askAt(50, 60, 20);
   }
 
   @Test
-  void norDoesALineThatTheSearchNeverLookedAt() {
+  void alsoAfterALineThatTheSearchNeverLookedAt() {
     app.put(55, line("unused", "u"));
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isTrue();
+    askAt(50, 60);
   }
 
   @Test
   void aSecondLineThatTheFirstHidesIsFound() {
     app.put(55, block("b", 1));
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isFalse();
+    askAt(50, 60);
   }
 
   @Test
@@ -77,37 +72,32 @@ class JudgedOutagesTest extends CauseCase {
     app.put(20, block("b", 1));
     app.remove(30, block("b", 1));
 
-    assertThat(isSpared(100)).isFalse();
-    assertThat(isSpared(110)).isTrue();
-    assertThat(isSpared(25)).isFalse();
+    askAt(100, 110, 25);
   }
 
   @Test
   void aFilterFurtherOnIsFoundThoughNoPacketGetsThere() {
     fabric.at(55).insert("tor-2", deny(rack(2), 0), new Source.Line("tor-2.conf", 1, "r9", "", ""));
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isFalse();
+    askAt(50, 60);
   }
 
   @Test
   void soIsAHandThatTookOverTheLinesOwnEntry() {
     fabric.at(55).insert("tor-0", deny(rack(2), 0), new Source.Line("tor-0.conf", 1, "r9", "", ""));
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isFalse();
+    askAt(50, 60);
   }
 
   @Test
   void andATableThatHasFilled() {
     fabric.at(55).insert("tor-2", Tuple.of("table_full", Map.of("table", "main"), Map.of()), null);
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isFalse();
+    askAt(50, 60);
   }
 
   @Test
-  void aDeployEndsTheJudgement() {
+  void aDeployInBetweenIsSeen() {
     app.put(11, line("unused", "u"));
     app.deploy(
         55,
@@ -118,30 +108,26 @@ class JudgedOutagesTest extends CauseCase {
                 unused(@"config", _).
             """);
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isFalse();
+    askAt(50, 60);
   }
 
   @Test
-  void soDoesANewTicketOnTheLineItself() {
+  void soIsANewTicketOnTheLineItself() {
     app.put(55, block("a", 2));
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isFalse();
+    askAt(50, 60);
   }
 
   @Test
-  void soDoesASweep() {
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(new SweptHistory(fabric.through(200), "config"::equals, micros(5)), 60))
-        .isFalse();
+  void soIsASweep() {
+    askAt(50);
+    ask(new SweptHistory(fabric.through(200), "config"::equals, micros(5)), 60);
   }
 
   @Test
   void andASwitchThatOnlyTheReplayReachesFallingSilent() {
     fabric.at(55).silence("spine-1-1");
 
-    assertThat(isSpared(50)).isFalse();
-    assertThat(isSpared(60)).isFalse();
+    askAt(50, 60);
   }
 }

@@ -13,6 +13,11 @@
   <artifactId>fabricwise-simulator</artifactId>
   <description>Simulated switches, controller apps and traffic, with scenarios and the promise checker.</description>
 
+  <properties>
+    <!-- Surveys run eight incidents at a time. One for each of 32 cores would fill the heap. -->
+    <test.options>-Djava.util.concurrent.ForkJoinPool.common.parallelism=7</test.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fabricwise</groupId>

@@ -9,10 +9,13 @@ import io.fabricwise.simulator.generator.MomentSurvey.Options;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A quick share of {@code fabricwise sim generate}, which replays any moment that fails here. */
+@Execution(ExecutionMode.CONCURRENT)
 class MomentSurveyTest {
   private static final int MOMENTS = 8;
 

@@ -25,11 +25,14 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * No answer changes, and none gets dearer, unless its commit says why. {@code -Dpinned.update}
  * writes the files anew.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class PinnedAnswersTest {
   private static final Path FOLDER = Path.of("src/test/resources/pinned");
   private static final long FIRST_SEED = 60_000_000;

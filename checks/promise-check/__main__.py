@@ -12,12 +12,21 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+sys.path.append(os.getcwd())  # for checks.promises.machine
+
+import parts_gaps
+import parts_load
+import parts_nodes
+import parts_reads
+import parts_shortcuts
+import parts_twins
 import record
 from doctor import doctor_all
 from history import History
 from judge import figures, judge, wait_table
 from network import Network
 from network import run as shell
+from parts import ALONE, PARTS
 from phase_adapters import adapters
 from phase_agents import agents, spools
 from phase_commands import commands
@@ -89,8 +98,9 @@ QUIET = {
         interfaces,
     )
 }
+TIMED |= {name: part for name, part in PARTS.items() if name in ALONE}
+QUIET |= {name: part for name, part in PARTS.items() if name not in ALONE}
 USUAL = TIMED | QUIET
-QUIET_AT_ONCE = 4
 PHASES = USUAL | {p.__name__: p for p in (retention_traffic, storm, storm_retention)}
 HERE = str(Path(__file__).parent)
 # Everything that a phase starts ends with it, and nothing that it changes is seen outside.
@@ -129,7 +139,7 @@ def run_phase(phase, options):
             log.write("\n" + json.dumps({"event": "mishap", "what": str(error)}) + "\n")
     if not options.keep_data:
         for data in [
-            *folder.glob("*/host-*"),
+            *folder.rglob("host-*"),
             *folder.glob("*/copy-*"),
             folder / "backup",
             folder / "spoiled",
@@ -165,6 +175,12 @@ def main():
         "--jobs", type=int, default=1, help="loaded phases at once; each wants 8 cores"
     )
     parser.add_argument(
+        "--quiet-jobs",
+        type=int,
+        default=max(1, len(os.sched_getaffinity(0)) * 3 // 8),
+        help="quiet phases at once",
+    )
+    parser.add_argument(
         "--part", action="append", default=[], help="only this part of a quiet phase"
     )
     parser.add_argument("--keep-data", action="store_true", help="keep the nodes' data folders")
@@ -181,7 +197,7 @@ def main():
         subprocess.run(
             ["./fabricwise", "--version"], check=True
         )  # builds, while there is a network
-        for quiet, jobs in ((False, options.jobs), (True, QUIET_AT_ONCE)):
+        for quiet, jobs in ((False, options.jobs), (True, options.quiet_jobs)):
             with ThreadPoolExecutor(jobs) as pool:
                 list(
                     pool.map(

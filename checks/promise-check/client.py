@@ -5,6 +5,7 @@ import json
 import queue
 import random
 import ssl
+import threading
 from collections import defaultdict, deque
 from urllib.parse import urlencode
 
@@ -12,9 +13,12 @@ from record import background, now
 
 MOVE_ON_AFTER = 0.15
 TIMEOUT = 8
+LAST = threading.local()  # `headers` are those of this thread's last reply
 
 
 class Client:
+    observe = None  # is told of every exchange, if set
+
     def __init__(self, folder, addresses, members, record, credential="credential.pem"):
         self.addresses, self.members, self.record = addresses, members, record
         self.tls = ssl.create_default_context(cafile=folder / "ca.pem")
@@ -24,6 +28,13 @@ class Client:
 
     def send(self, node, path, body=None, timeout=TIMEOUT, headers=None):
         """The status (0 for no reply), the text, and whether the node says it is cut off."""
+        began, LAST.headers = now(), {}
+        status, text = self.exchange(node, path, body, timeout, headers)
+        if self.observe:
+            self.observe(node, path, body, status, text, began)
+        return status, text, "fabricwise-cut-off" in LAST.headers
+
+    def exchange(self, node, path, body, timeout, headers):
         try:
             connection, reused = self.idle[node].pop(), True
             connection.sock.settimeout(timeout)
@@ -38,11 +49,12 @@ class Client:
             connection.close()
             if reused and not isinstance(error, TimeoutError):
                 self.idle[node].clear()  # they are from before the node's restart
-                return self.send(node, path, body, timeout, headers)
-            return 0, repr(error), False
+                return self.exchange(node, path, body, timeout, headers)
+            return 0, repr(error)
         if connection.sock:
             self.idle[node].append(connection)
-        return reply.status, text, reply.getheader("fabricwise-cut-off") is not None
+        LAST.headers = {name.lower(): value for name, value in reply.getheaders()}
+        return reply.status, text
 
     def call(self, node, route, query=None, body=None, **notes):
         began = now()

@@ -69,7 +69,7 @@ def judge(history):
     for event in judged(history):
         for result in checks_of(history, event):
             for promise in result.promises:
-                counts[promise] += 1
+                counts[promise] += event.get("cases", 1)
                 if result.problem:
                     problems[promise][result.kind].append(
                         f"{result.problem} [{place(history, event)}]"

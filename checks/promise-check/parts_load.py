@@ -10,9 +10,10 @@ import time
 from collections import defaultdict
 from urllib.parse import urlencode
 
+from checks.promises.machine import Machine
+from client import LAST
 from cluster import must
-from common import LAST, alone, claim, credential, deploy, end, get, loop, part
-from machine import Machine
+from parts import alone, claim, credential, deploy, end, get, loop, part
 from parts_nodes import note
 from phase_store import listed
 from program import Program

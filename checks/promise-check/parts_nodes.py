@@ -7,9 +7,10 @@ import threading
 import time
 
 import client
+from client import LAST
 from cluster import must
-from common import (
-    LAST,
+from faults import empty
+from parts import (
     SWEEPING,
     boot,
     claim,
@@ -23,7 +24,6 @@ from common import (
     part,
     post,
 )
-from faults import empty
 from phase_store import listed
 from program import Program
 from quiet import DAY, Book, ask, export, has_expired, need, progress

@@ -9,10 +9,11 @@ import threading
 import time
 
 import overlaps
+from client import LAST
 from cluster import must
-from common import LAST, claim, deploy, end, equip, freeze, get, loop, part, post, release, using
 from faults import empty
 from overlaps import APP, REPO, Overlaps
+from parts import claim, deploy, end, equip, freeze, get, loop, part, post, release, using
 from phase_overlaps import lines_of
 from quiet import Book, ask, need, progress, progress_after
 from record import SECOND, background, iso, micros, now, wait_for

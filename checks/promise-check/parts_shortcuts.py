@@ -9,10 +9,11 @@ import threading
 import time
 
 import cluster as clusters
+from client import LAST
 from cluster import must
-from common import LAST, SWEEPING, boot, claim, deploy, end, get, loop, part, post, release, using
 from faults import empty
 from overlaps import APP, REPO, Overlaps
+from parts import SWEEPING, boot, claim, deploy, end, get, loop, part, post, release, using
 from parts_nodes import note
 from parts_twins import FIELDS, ROUND, Live
 from quiet import (

@@ -1,11 +1,9 @@
-"""What the parts share: a client that logs every exchange, tallied claims, and machines."""
+"""What the parts of parts_*.py share: a log of every exchange, tallied claims, and machines."""
 
-import http.client
 import json
 import random
 import shutil
 import signal
-import threading
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -13,20 +11,28 @@ from urllib.parse import urlencode
 
 import client
 import cluster as clusters
+from checks.promises.machine import Machine, _thread_states
 from cluster import must
-from machine import Machine, _thread_states
-from quiet import need
+from quiet import Part, need
 from record import background, iso, now, wait_for
 
 PARTS, ALONE = {}, set()
 CLAIMS, SHAPES = defaultdict(list), defaultdict(list)
-LAST = threading.local()
 SWEEPING = {f"{tier}.age": "5d" for tier in ("changes", "counts", "packets")} | {"min_stay": "2s"}
-clusters.NODE_JVM += " -XX:TieredStopAtLevel=1"
 
 
 def part(function):
-    PARTS[function.__name__] = function
+    """Makes it a phase. It has a process to itself, so it may change what all clients do."""
+
+    def phase(run):
+        clusters.NODE_JVM += " -XX:TieredStopAtLevel=1"
+        client.Client.observe = observe
+        try:
+            function(Part(run, function.__name__))
+        finally:
+            close(run.record)
+
+    PARTS[function.__name__] = phase
     return function
 
 
@@ -55,30 +61,7 @@ def close(log):
         )
 
 
-def send(self, node, path, body=None, timeout=8, headers=None):
-    """As promise-check's, but it logs the exchange and keeps the reply's headers in LAST."""
-    began, LAST.headers = now(), {}
-    try:
-        connection, reused = self.idle[node].pop(), True
-        connection.sock.settimeout(timeout)
-    except IndexError:
-        connection, reused = (
-            http.client.HTTPSConnection(self.addresses[node], timeout=timeout, context=self.tls),
-            False,
-        )
-    try:
-        connection.request("GET" if body is None else "POST", path, body, headers or {})
-        reply = connection.getresponse()
-        status, text = reply.status, reply.read().decode(errors="replace")
-        LAST.headers = {name.lower(): value for name, value in reply.getheaders()}
-        if connection.sock:
-            self.idle[node].append(connection)
-    except (OSError, http.client.HTTPException) as error:
-        connection.close()
-        if reused and not isinstance(error, TimeoutError):
-            self.idle[node].clear()
-            return send(self, node, path, body, timeout, headers)
-        status, text = 0, repr(error)
+def observe(self, node, path, body, status, text, began):
     route = path.split("?")[0]
     if route.startswith("/v1/"):
         self.record.add(
@@ -98,10 +81,6 @@ def send(self, node, path, body=None, timeout=8, headers=None):
                 len(kept) < 10 or (len(kept) < 30 and random.random() < 0.03)
             ):
                 kept.append(text)
-    return status, text, "fabricwise-cut-off" in LAST.headers
-
-
-client.Client.send = send
 
 
 def check_shapes():

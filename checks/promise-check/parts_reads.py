@@ -2,7 +2,7 @@
 
 import time
 
-from common import claim, deploy, get, part
+from parts import claim, deploy, get, part
 from quiet import Book, ask, progress
 from record import SECOND, iso, micros, now
 

@@ -9,8 +9,9 @@ import time
 from collections import Counter
 from contextlib import contextmanager
 
-from common import LAST, claim, deploy, end, get, loop, part, post
+from client import LAST
 from faults import empty
+from parts import claim, deploy, end, get, loop, part, post
 from parts_twins import FIELDS
 from quiet import need, progress
 from record import SECOND, iso, micros, now, wait_for

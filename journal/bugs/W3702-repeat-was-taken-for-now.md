@@ -20,7 +20,10 @@ A node whose time is behind would think a repeat younger, so it counts by the la
 
 **What it costs.** With all well, the present is about 0.2 s further back. It is no further once marks are 0.5 s late. `FedAnswersTest` counts 3.8 rounds with marks on time, and 3.1 with late ones.
 
-**What is left.** A node that has just started takes the fabric for small while its feed has from 1 to 63 devices, and holds no answer (`PresentEnd.heldFor`). A prompt repeat of that answer on another node can still pass for now. This was found by reading, and has no test.
+**Nodes must agree that the fabric is small.** The first fix held no answer on a node whose feed had from 1 to 63 devices. But that is also a node that has just started, and has heard only one home.
+It now holds them until every member has named its devices once, in a frame that was not full. So on a small fabric, a node that starts while another is dead holds answers about the present, by up to 0.5 s, until that one is back.
+A fabric may also grow past 63 between an answer and its repeat. So an end is "now" only if the asked node had known of a large fabric for a second by then.
+Holding answers on every fabric would have been simpler, but would cost each question about a small one some 0.3 s.
 
-**Tests.** `FollowedHistoryTest.norIsOneThatIsRepeatedAtOnce` and the three after it. The expected failure had repeated a window 50 ms old, which no node now gives, so it takes the age from a first answer.
+**Tests.** `FollowedHistoryTest.norIsOneThatIsRepeatedAtOnce` and the six after it. The expected failure had repeated a window 50 ms old, which no node now gives, so it takes the age from a first answer.
 `FedAnswersTest` still demands the raw records' answer, for the same end. Two tests of the wait for frames went with it.

@@ -1,4 +1,4 @@
-"""Runs a page of the docs. docs/install.md describes the marks on its blocks."""
+"""Runs a page of the docs. docs/development.md describes the marks on its blocks."""
 
 import re
 from typing import Any

@@ -13,7 +13,7 @@ Sweeps also lengthened under an unbroken peak. What comes during a round is the 
 3*m* + *s* reached 1, though the nodes could keep up until *m* + *s* does. No rest now stretches a round beyond the age (`SweepPace`).
 
 The half-hour run had *m* near 0.07 (65 s for some 900 s of changes) and *s* near 0.5 (154 s for about 310). By that arithmetic it would have levelled off at rounds of about 7 minutes, with either rule. That has not been run: it needs the whole machine for an hour. What
-[never expires](../../docs/storage.md#not-there-yet) still grows.
+[never expires](../../docs/storage.md#retention) still grows.
 
 **Tests.** `NodesTest`. `SweepPaceTest` runs that arithmetic; it was not run with the old rule.
 

@@ -18,7 +18,7 @@ The finder's script, one run each, at a load average of about 150 on 32 cores:
 
 Leaving the repeats out altogether would save two bytes each, and change how every copy is numbered. A fetch still expands to at most 4 MiB, since the receiver writes each stub to its tail and journal.
 
-**What stays.** A swept record now takes about as long to copy as a kept one, and not nothing. A stream has a row for every seq, so stubs [never expire](../../docs/storage.md#not-there-yet), and a refill still grows with all that a running incarnation has written. Ending that takes extents and index runs that span a run of stubs, in a new store version.
+**What stays.** A swept record now takes about as long to copy as a kept one, and not nothing. A stream has a row for every seq, so stubs [never expire](../../docs/storage.md#retention), and a refill still grows with all that a running incarnation has written. Ending that takes extents and index runs that span a run of stubs, in a new store version.
 
 **Test.** `SweptCopiesTest.aRefillCopiesLittleForRecordsThatWereSwept`, which failed before.
 

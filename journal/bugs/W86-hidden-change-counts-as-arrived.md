@@ -12,7 +12,7 @@ had yet to state the same change. Besides, a change to an input counted only if 
 that cite it (`UnheardChange`), and the answer is `in_flight` if the outcome differs. There, every field of an input counts.
 
 **The second seed was settled in the oracle, not in diagnosis.** The failure has no write in any app, all have stated it, and the four named undos do end the loss. No record can say how long rerouting
-would have taken. The judge always let such a bug go either way as a single cause, as [accuracy](../../docs/accuracy.md#what-may-go-either-way) says, and now does so in a set too. That is more lenient than before.
+would have taken. The judge always let such a bug go either way as a single cause, as [accuracy](../decisions/truth-at-every-moment.md#what-may-go-either-way) says, and now does so in a set too. That is more lenient than before.
 
 **What no fix can reach.** A hidden change that no app has any write for leaves the records of one that arrived at once.
 

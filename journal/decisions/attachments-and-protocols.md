@@ -47,3 +47,39 @@ The released manual said that further value fields are ignored, so stored histor
 The FRR adapter could have flagged `advertise-all-vni`. That misses static VXLAN, plain bridges and all that is already recorded,
 and doubts every underlay fault of an EVPN fabric. The tables say it better: a switch with no subnet in the rack is not its gateway,
 and two hosts in one subnet use none.
+
+## What is not understood
+
+As of f3c83a8.
+
+Whatever could stop the packets and is not modelled makes the answer incomplete (`unmodelled`), and is named with its line.
+
+| What | Unless |
+|---|---|
+| An entry with a field that is missing or [not understood](../../docs/forwarding.md#tables) | |
+| An entry whose action is `unmodelled`, or a next hop that has no link and has never recorded | It takes all headers, and the pair's counted packets all arrive |
+| Either of those just before a fault, since the loss may have begun there | Packets or probes were arriving |
+| A part of a switch that it records as `unseen`, as FRR and Open vSwitch do | Packets arrived in the window's last 3 s, or probes did and [speak for the rest](../../docs/adapters.md#what-an-adapter-does-not-see) |
+| Loss that only the counts show, on the way of such a switch | |
+| Loss in the tables that probes could meet, when the last 100 all arrived | |
+| Loss at a `port_down` that is `inferred` | Packets or probes were lost, or the link's other end is down too |
+
+Such an answer may still name a [likely cause](../../docs/adapters.md#likely-causes), such as a firewall rule that came as the loss began.
+
+On such switches a recorded fault needs no probes, unless the kernel may divert its packets. Its end does. So does a partial fault that is as old as the records, or was followed by an `unmodelled` change on its path.
+
+An answer is [incomplete](#what-is-not-understood), and names the record, if its packets might meet:
+
+| What | Meanwhile |
+|---|---|
+| An `acl`, `route`, `rejected`, `flow` or `rewrite` with a field that is missing, of the wrong type (`any` is no prefix), or a word that is not listed here | The entry is left out |
+| A `member`, `outlet` or `port_down` with a field of the wrong type, such as a group's name without quotes | The entry is left out |
+| Any tuple on this page with a field that is not listed here, such as `src_port`, `weight`, `mtu`, or a rack's or link's `vrf` | The field is left out |
+| A switch that has the source in another VRF: by its longest `local` route there, or without one, by all its routes back | The default VRF is traced |
+| An `attachment` with no `switch`, with its `rack` in quotes or in its value, or for a part of a listed prefix | It is left out |
+| A partial loss, while another of the source's switches has `unseen` parts and no `local` route into the source. Its cable may have failed | It keeps its share |
+| A fault on or behind a source's switch that has `unseen` parts, and no `local` route into the source, or one that holds both ends. Such packets may be bridged, as on an EVPN segment | Complete if probes are lost |
+| A `wrong_rack` at such a switch, by a `local` route for exactly the rack's prefix. The rack may hang off it too | The same |
+
+An entry with a key field in its value is refused when it is recorded. A tuple with no `action` (for `rewrite`, no `to`) and no key to find it by is taken for another relation of
+the same name. Any other that lacks a field is named, and the answer is incomplete. If it lacks the field that it is looked up by, a trace does not find it, so `why` looks for it: for a `member` with no `group` on every switch of the path, and for a `link` or `attached` where packets are lost for want of one.

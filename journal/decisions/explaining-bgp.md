@@ -86,3 +86,55 @@ link is now `unseen`, and an undo that needs it makes the answer incomplete. We 
 since the link worked until then. But it can fail a minute later, and the answer would again be complete and wrong. The price is that
 every answer that blames a shut fabric port, or a lost unnumbered session, is incomplete. A field of `link` costs no read, since the
 trace has that tuple already.
+
+## The exact rules
+
+As of f3c83a8.
+
+Only the one nearest to the top counts, so `old/ROUTER.conf` and `ROUTER/old.conf` are plain text. Of two that are as near, neither counts, and the log says so.
+Without either, all of `ROUTER/*.conf` count. Where two state one thing, the last by name decides, and an edit that it overrules is recorded as plain text.
+
+Any other match is taken to let the route pass. Where the routers then disagree with the rules, the adapter records the
+difference nearest to the route's origin. Its origin is unrecorded, so an answer that it is guilty of names it, blames
+no line, and is incomplete.
+A `no` line takes back the earlier lines that it names, and a prefix-list's entry by its number or else by what it says. Words that the rules skip, such as a `network`'s route-map or a static route's interface, are recorded in the field `unmodelled`.
+An answer is also incomplete if the removal of such a line, of a permit with another match or a `set`, or of a redistribution through one, is a joint cause and not the last by over 3 s: it may never have carried the route.
+
+Neither feed reports carrier, so a failed link is `inferred`, and never confirmed. No line may shut either end. A numbered link has failed when its subnet leaves
+both tables and its session ends within 2 s; an unnumbered one, from when both ends drop the session for want of the interface until either hears from the other. An interface that a line shuts while the far end
+keeps its carrier is a `port_down`. A link that is shut, or is unnumbered and has no session, could fail without a sign: an answer whose undoing sends packets over it is incomplete.
+
+Linux goes on using a route whose port has no carrier, unless `ignore_routes_with_linkdown` is set. If it hides another, it is recorded as a discard with the protocol `linkdown`.
+A route to a next hop outside the inventory, such as a server, is unmodelled. So are a route by source, a static route by way of an address that
+its owner's file no longer has, and a subnet on another port inside a rack's. A
+route to the network that holds the router's `address=`, such as a default route for management, counts as no route.
+
+A prefix-list's entry without a `seq` is recorded with one of the adapter's own.
+Sessions, addresses, options, permits and the lines that bind a policy are [plumbing](../../docs/causes.md): a filter's
+`match` line is not named beside the deny that was added to its list.
+
+### What it cannot know
+
+- **The kernel,** beyond that. No feed has ACLs or `ip rule`s. If another table routes a rack's prefix, or
+  pbrd has made a table, answers that meet those routes are incomplete. A wider route in any other table is taken for management's, and only listed.
+  [Probes](../../docs/traffic.md#probes) show the loss that any of this causes, and [`adapter kernel`](../../docs/adapters.md#the-kernel) what could spare them.
+- **Causes outside the table above:** communities, AS-path filters, a loop that `local-as` makes, local preference, prepending, aggregates,
+  `default-originate`, iBGP, OSPF, passwords, and link addresses that are set outside FRR. Those routes are traced, with
+  unrecorded origins, and the answer lists such lines that changed before the loss. A next hop that no known address places, as with IPv6 BGP, makes the answer incomplete.
+- **That a link failed,** if it is unnumbered and only one end lost its carrier (`bgp_route_missing`), or with `no bgp fast-external-failover` (`route_missing`).
+- **Whether a rack's own cable works** while a line has its interface shut.
+- **Exact times.** A record has the time at which it was heard. A change that nothing explains is recorded 0.5 to
+  2 s later, with that time, and the router lags meanwhile. One that is undone by then leaves only a caveat. Nor is the order known in which one change reached the routers, so a brief loss
+  between them is a [transient](../../docs/diagnosis.md#transients) unless probes were lost.
+- **Whether a silent router is dead.** It is marked complete only as far as it has answered TCP's keep-alives, one a second, and then lags. An adapter that
+  does not run on Linux cannot see those, so it keeps a quiet feed 5 s behind.
+- **Anything while a feed or the adapter was down,** or a message waited over 2 s to be read. That is a gap. The router is restated
+  when its table has arrived and the feed pauses for 0.3 s, or 1.5 s after 2,000 messages. A line that was removed in the gap is
+  [named without an author](../../docs/causes.md#restarts), in an incomplete answer.
+
+### Listings
+
+It sends the kernel's routes at each change and once a second, with the router's uptime. A change is dated by when its listing was made, about 0.1 s late, and one that is undone before that is not seen.
+The router lags by up to 1.5 s. A pause of 3 s is a gap, and so is a change that waits that long, or any listing that waits 10 s: the link must carry about 60 bytes a second for each route. A listing may have 100,000 routes, and needs `net.ipv4.nexthop_compat_mode=1`, which is the default.
+
+Linux can leave untouched IPv6 routes out of a listing while others change. So an IPv6 route counts as removed only if no listing of the next 0.25 s has it, and a shorter absence is not seen.

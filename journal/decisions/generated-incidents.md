@@ -120,3 +120,42 @@ answers cannot select them. Nobody counts them, and so nothing here shows that d
 **`LossListsTest` (1cdd8d2): stricter for each incident, on fewer.** The old test was weak and not wrong: it still passes on its 12 seeds. The new one
 judges every pair both ways, demands complete lists and catches a planted omission, on 6 incidents. Under the new judge the old 12 give 11 right and
 1 incomplete.
+
+## The incidents
+
+As of f3c83a8.
+
+Consecutive seeds go through 30 kinds. Each incident has its own fabric: 2 to 5 pods of 2 to 5 racks, 2 or 3 planes that some pods lack, up to four
+missing links, a core tier in a quarter and `per_pod` routes in a third. Around the fault stand 3 to 7
+decoys, mostly on the pair's own switches and within 0.2 s: similar lines, deploys, bugs for other
+racks, failovers, failures, drains and full tables. Background changes run throughout, and up to 0.03%
+of all packets vanish. A third of the named bugs are not declared.
+
+A mutation drops, inverts or adds one condition in a real rule, or swaps a variable or a constant. It is
+drawn for any of the ten apps that affect forwarding, until one hurts the pair.
+
+That is the plain incident. A second random stream adds these:
+
+| Added | To | Details |
+|---|---|---|
+| A repair | Half | One of the lasting causes is taken back, or all are |
+| Delays | Two thirds | The longest for apps, and for switches, is log-uniform from 20 ms to 60 s, or none. Each device draws its own |
+| Staged rollouts | Half of the delayed | Half of their config changes take 20 ms to 60 s |
+| Slower steps | Half of the delayed | Steps move apart, by up to three times the longest delay for each second. In the others they overtake each other |
+| Restarts | A quarter | One to three switches, apps, the config or the inventory restate everything in a new incarnation. A switch loses that second's counts |
+| A new or renumbered rack | A quarter of those with nothing planted in the first state | The source or the destination joins, or moves from another prefix and switch, before the incident and inside the window |
+
+A run lasts until its last change has reached its last switch, which can take many minutes. Rates fall in proportion beyond 20 s.
+
+The generator leaves out what no record could show: a part that fails while it is down, silent loss of
+under 2 s, a dead next hop that lasts less than convergence, an undeclared bug in the first state, and
+a decoy deploy of an app with an undeclared bug. It also drops a plain incident whose loss no three undos end, and
+a mutation that gives one pair more than a million paths and headers to follow.
+
+### The moments
+
+Up to 14 of the 20 lie half a millisecond before or after a step of the fault or its repair (it is made, reaches an app, its first switch,
+its last switch) or an edge of a leak. Two lie so around decoys, one is the end of the run, and the rest are up to some seconds from a step.
+A quarter of the questions use the default window, and a quarter begin at a random time.
+
+Each is asked twice. *Live*, the history holds only what was recorded by then, and the question has no end. *Afterwards* is 10 s after the run, with `until`.

@@ -8,7 +8,7 @@ seven of them cases added for one seed each. They gave one flag for the whole an
 
 ## The design
 
-- `UndoResult` is `Ends`, `Continues` or `Depends`. `UndoResults` repeats each deciding replay by [every other guess](../../docs/causes.md#guesses).
+- `UndoResult` is `Ends`, `Continues` or `Depends`. `UndoResults` repeats each deciding replay by [every other guess](edges-of-an-answer.md#guesses).
 - `PendingChanges` is the one set that those guesses draw on.
 - What depends goes to `possible`. `Findings` refuses to be built with a possible cause that is confirmed or complete.
 

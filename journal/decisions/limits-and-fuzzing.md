@@ -54,3 +54,83 @@ earlier test was loosened, and it catches the 30 above. But it misses a quadrati
 size of a record needs it, at 14.6 times, which nobody has explained. The other six measure 8 to 11.5, and could be held to 13.
 
 Testing the limit of 200 partial sets found that each replay's trace is kept: 200 faults on 200 spines hold 400 MB.
+
+## The limits on work, and their tests
+
+As of f3c83a8.
+
+The tests try the limits from both sides: `LimitsTest` on a node with 192 MiB of heap, and those of blocks, rules and diagnosis in 256 MiB.
+Only a search of 200,000 switch visits needs more: about 450 MB, tried in 640 MiB.
+
+A batch that would pass the limit on streams is answered "busy", with the reason: an agent keeps it and tries again, and
+so does `record` of a pipe. A relation too many is refused for good, by the agent at the call, or once two nodes count it so. Either limit only withholds a node's vote. What the other two have acknowledged is
+copied there all the same.
+
+| Work | Limit | Tested in |
+|---|---|---|
+| Questions on one node | Up to 16 at once, and one more for a credential that has none running. One that [would wait too long](../../docs/operations.md#overload) gets status 503 | `AdmissionTest` |
+| Exports; `tuples`, `lines` and `changes`; `losses` and `impact` | The same, with 4, 2 and 1 at once. In place of 24 and 72, a flood takes 12, 24 and 5, and three times that. Others wait up to 30, 30 and 50 s | |
+| `incidents` and `check` | One at once. Others wait up to 30 s, and a list that takes over 40 s is [`too_large`](../../docs/incidents.md#limits) | |
+| Loads on one node | 4 at once and 8 waiting; then status 503 | `LimitsTest` |
+| The bodies of loads, together | An eighth of the heap, from 16 MiB to 1 GiB; then status 503 | `LimitsTest` |
+| What requests read, and nodes keep | Shares of the heap: see [storage](store-layout.md#limits) and [the feed](../../docs/architecture.md#the-feed) | |
+| What questions build, and their replies | Once three quarters of the heap are taken, large ones start again, one at a time. One that does not fit alone is `too_large`, or gets status 503 | `WorkingMemoryTest` |
+| Replies that their readers have yet to take | A sixteenth of the heap for one credential, and a quarter for all. Then one of over 64 KiB gets status 503 | `RepliesTest` |
+| The time of one request | 60 s | |
+| Proofs and tracing | See [diagnosis](../../docs/limits.md#questions) | `LimitsTest`, `WorkLimitsTest` |
+| One search for causes | See [causes](../../docs/causes.md#limits) | `WorkLimitsTest`, `ReadLimitsTest`, `EndlessRulesTest` |
+
+| Connections to one node | Limit | Tested in |
+|---|---|---|
+| In all | One for each 64 KiB of heap, and 8,192 fewer than the process may open files | |
+| Of one credential | Half of that; then status 503 | `ConnectionsTest` |
+| To a client that has vanished | Closed within 20 s; a direct link in 25 s, other HTTP/1.1 in 5 minutes | `ConnectionsTest` |
+
+### Records that make no sense
+
+| Record | What happens |
+|---|---|
+| A hole in `seq`, a reused id, a time that goes back or is over a second ahead | Refused. An agent's time that is ahead is [only put off](../../docs/replication.md#cluster-time) |
+| Causes that form a cycle, or lie in the future | Kept and shown as recorded. Each record appears once |
+| A cause that never arrives | Answers that need it are incomplete |
+| A declared rule that never ends | Answers that need it are `too_large` |
+
+Recorded text is never interpreted. Commands print control characters as `\u001b`, and logs as `?`.
+
+## The suites
+
+As of f3c83a8.
+
+Every build gives each target its past findings and a seeded share of random damage. This also runs Jazzer on a suite's
+targets for ten minutes, with a core and 1 GB for each. `-Dfuzz.targets=REGEX` picks some of them.
+
+```sh
+./mvnw -Dquick -pl cli -am test -Dtest='BlockStoreFuzzTest#jazzer*' -Dfuzz.seconds=600
+```
+
+| Suite | Targets | What malformed input may do |
+|---|---|---|
+| `FuzzTest` | JSON lines, records, blocks, rules, config lines, scenarios, questions, evidence, spoiled histories | Be refused |
+| `SettingsFuzzTest`, `UpkeepFuzzTest`, `BackupFuzzTest`, `PolicyFuzzTest` | Cluster files and maps, settings, backups, ids, addresses, times, patterns, a sweep's sets of records | Be refused |
+| `AccessFuzzTest` | Session tokens, their certificates, credential files | Sign nobody in |
+| `MessageFuzzTest` | Agents' frames and peers' messages, given to three simulated nodes | Be refused or dropped |
+| `ReadCodecFuzzTest` | Reads and their results between nodes | Fail that read |
+| `BlockStoreFuzzTest` | State blocks, index runs, live sets, catalogs and series, under a right checksum | Count as [damage](../../docs/storage.md#failures) |
+| `JournalFuzzTest`, `SpoolFuzzTest` | Journal files and records; an agent's spool | The same |
+| `FrrFuzzTest` | Kernels' listings and BMP feeds; config files | End that connection. A file is never refused |
+| `OpenFlowFuzzTest`, `SflowFuzzTest`, `CaptureFuzzTest` | OpenFlow messages, flow files, the inventory; sFlow datagrams; pcap and pcapng | Be refused |
+
+A node is [trusted](../../docs/security.md), so only the form of its messages, and of the entries in them, is checked.
+
+To add a parser, make its module depend on `fabricwise-fuzz`. The target may throw `BadInputException` and nothing else.
+
+```java
+class PrefixFuzzTest extends FuzzSuite {
+  @Override
+  protected List<Target> targets() {
+    return List.of(Target.ofText("prefix", Prefix::parse, "10.0.0.0/8"));
+  }
+}
+```
+
+Findings land in the module's `target/fuzz/NAME`. Once fixed, each is kept gzipped in `src/test/resources/fuzz/NAME`.

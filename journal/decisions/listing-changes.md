@@ -40,3 +40,19 @@ The page completed `10:15` in the browser, each end alone and by the browser's c
 refused `10:15`. Both now send the text as typed, and the recorder reads the two ends together. The price is one more parameter, `when`.
 
 `10:15-10:24` is also a valid time with an offset of -10:24. Nobody means that, so without a date it is a window.
+
+## The exact rules
+
+As of f3c83a8.
+
+No index finds config lines, so devices are read backwards, up to a million records for one request, or as many as fit its share of a node's heap. A list that this cuts short is
+incomplete (`too_large`), and `--before` goes on. If no line matches, the file and the author are looked for at all times,
+in up to a million more records each. If that is not enough to tell a mistyped name from a quiet window, the list is `too_large` too.
+
+| History | Read |
+|---|---|
+| Up to 200 devices and 200,000 records | Every device |
+| Larger | The inventory's repositories, the deploys and events of its controllers and monitors, every other device that is no switch, and those that match `--device` (over 200 are `too_large`). If the inventory names no [`repository`](../../docs/model.md), the list is incomplete (`unrecorded`) |
+
+What is only recorded again, after a restart or under a new line number, is no change, nor is a line from before its device's [`first_look`](../../docs/config.md#tuples). Below a device's retention floor the list has the changes that were kept, and is incomplete.
+A device that has ever recorded a change makes the list incomplete while it is silent, until `device retire` says that it is gone.

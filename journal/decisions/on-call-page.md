@@ -41,7 +41,7 @@ On a 32-core machine with a load average between 100 and 200, in headless Chromi
 On the Tallgrass fabric I expected the lists to be slow: 5,376 racks to complete, 6,120 devices lagging. They were not, since
 both are cut before they are drawn. The wide proof was: 540 to 750 ms, of which the answer took 130, and 2,000 rows buried
 the other switches. Drawing 20 causes, and always those on the way to the guilty one, made it 210 to 330 ms.
-A virtual list would have kept the rows in the way. [Today's figures](../../docs/page.md#speed).
+A virtual list would have kept the rows in the way. [Today's figures](../runs/costs-of-parts.md#the-page).
 
 ## Which pairs losses and impact list
 
@@ -72,3 +72,23 @@ a hidden fault is absent, is still missed. Asking before every change in the fab
 The drop's label was clipped. "ECMP, 1 of 1" was noise. Marking every vertex that the other tree lacks
 marked nearly all of them, so only a switch's own entries are marked now. Closed rules took five lines each.
 A source with no counts showed "0 lost" under a verdict of total loss.
+
+## Sessions, and a node that dies
+
+As of f3c83a8.
+
+A session is a reader's, even if an admin made the link, and cannot make further links. It is a token
+signed by one node, which every node can check. The browser keeps it in local storage and sends it in a
+header. There is no cookie, and a request with an `Origin` header is never known by its certificate, so
+another site cannot act for the reader. *Sign out* removes the token from the browser; only a revocation
+ends a copy of it.
+
+A browser is signed in at one node's address. `ui` picks the first node while it answers, so that a
+team's links go to the same one.
+
+### When a node dies
+
+An open page asks the next node when one fails, or is silent for 1.5 s, or 20 s for Losses and Changes. It shows the reply of a node that is cut off
+only if no other comes within a second. To reach the others the browser must trust
+`ca.pem`: clicking through the warning covers one host only, and the page says so when it can reach no other.
+To reload the page of a dead node, run `ui` again and change the address in the link.

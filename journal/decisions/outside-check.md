@@ -296,3 +296,97 @@ By reading each change; the old forms were not run again.
 | `WithheldRecordsTest` | Yes. A crash excuses a null `began`, in a judge that did not check `began` before |
 | The install check's window | **No.** It now ends before the API examples run, for all eight answers, though only `changes` needed that. A backup that lacked its last seconds, or the examples' records, would pass. The other seven could keep the later window |
 | The quick trials | **Not as strict as when they were added.** They wait for `/serving` in place of `/ready`, and nothing else in them asks for `/ready`. On two cores their clients also run at 0.1 of the pace, where 0.1.0 had 0.25. They have gained three trials and `slow_repairs` |
+
+## What the check does
+
+As of f3c83a8.
+
+`checks/promises` is written from the requirements and these docs, and uses only the commands and the [HTTP API](../../docs/api.md). It logs every
+request with its payload, node, times and reply, and judges the log afterwards. It needs Linux, Python 3.11 and a C compiler.
+
+```sh
+python3 -m checks.promises local                 # every trial, with five recorders and load: over half an hour
+python3 -m checks.promises local --quick clocks  # a short trial, with three recorders, for any machine
+checks/run                                       # lint, the checkers' own tests, and quick trials: 3 minutes, or 9 on two cores
+```
+
+Each trial [deploys](../../docs/operations.md#deploying) a new cluster on loopback ports. If a promise is broken, the check exits 1 and keeps the record and the nodes' logs.
+Time limits mean something only on a machine that runs nothing else.
+
+| Trial | Does | With `--quick` |
+|---|---|---|
+| `crashes` | Pauses a node, kills one, wipes a disk, brings back an old disk, kills all at once, and restarts each when the last says `/ready` | The pause, which lasts until the others have served every kind of client; the wipe; 15 s on one starved core; the kill of all |
+| `clocks` | Freezes a node with both its clocks for 2 and 10 s. Steps one wall clock an hour each way, also across a restart, and all by 3 s each way | One of each kind, with no restart |
+| `retention` | Sets every age to 30 s. While sweeps run it steps a clock, makes the crashes and adds a node. It has no simulator | 12 s, a step and a pause |
+| `membership` | Adds, drains and removes nodes, lets a destroyed one be replaced, kills one during a move, rotates certificates, and runs `node restart` | As `operations`: an overload, a rotation, an addition and a removal |
+| `overload` | Makes each sync take 0.5 s on one node, and then on all while more writers come than the nodes take | |
+
+The clocks and disks are upset by `machine.c`, which is preloaded into the recorders. The machine's own are left alone.
+
+### Clients
+
+| Client | Does |
+|---|---|
+| A quick fabric | Five switches, a config and an app, each a separate writer. Two rounds in three, a line denies or discards a pair's packets for a second, beside an innocent line. One switch is silent, and one rack joins after its route was removed |
+| A slow fabric | Every 30 s a line is deleted and put back, often after a harmless deploy. Four switches follow up to 16 s late, in any order |
+| Six ledgers | Rewrite a few keys in real time, citing each other's newest records, saved or not, and sometimes a device that never writes |
+| Two rivals | Race different contents for one id to different nodes. The loser tries again |
+| Askers | Up to 25 `why` questions a second about acknowledged time |
+| Probes | Ask each node by itself, whatever its state: `why`, repeats of stated windows, `explain`, `tuples`, `export` and `status`. They aim at this instant and at the same again later, at each step of a repair, and at the times that a sweep is passing |
+| The simulator | `sim run` with `checks/promises/load.yaml`: changes and packets through real agents, and live questions that it scores itself. It runs again and again until the faults are over, and a fault waits for a run that has room for it |
+| An audit | After the faults, gets from every node within 60 s: a complete `status`, the members, every device whole, and an answer at each step of two repairs |
+
+Writers and askers start at a random node, and try the next after an error or 150 ms. An incomplete answer is not retried. The two fabrics are
+stamped a day back, so that they do not share the simulator's inventory, except under a short retention.
+
+### Checkers
+
+| Checker | Fails when |
+|---|---|
+| `durable` | An export that claims to be whole lacks an acknowledged record, or a node fails the audit |
+| `closed` | A cited id is not shown and its device is not named, or `complete` and `missing` disagree |
+| `fresh` | A record acknowledged 5 s earlier is called absent, or its key shows an older version; `status` silently omits a device or calls a silent one current, or stays partial in the audit; an answer that needs the silent switch is complete |
+| `no_silent_loss` | A success counts fewer lines than were sent; an export has a mark past a missing record, or a hole that is not marked `expired` or that retention may not make |
+| `deterministic` | Two complete answers for one stated window differ |
+| `right_answers` | A complete answer's verdict, line, symptom, switch, share, beginning or end is not the truth, or a ledger's versions for a stated time are not |
+| `slow_repairs` | A complete answer about the slow fabric has the wrong cause, beginning, end or `context.repair`, or a node gives none in the audit |
+| `once_shown` | A read denies what an earlier read showed |
+| `never_overwritten` | An id has two contents, or one that nobody sent or that was refused as bad; or a good line is refused as bad, as by a wrong clock |
+| `expiry` | Something that must be kept is called `expired`, or a complete answer's window begins later than was asked |
+| `recovers` | After the faults, a writer cannot save what it holds |
+| `no_errors` | A node replies 500 |
+| `runbooks` | A command fails; a node stops by itself or is not back in 60 s; or the members, each shard's three copies included, do not end as they were told to |
+| `available` | Its promise above is broken, or a sound node's `status` is partial. Quick trials fail only if a paused node is needed for a write, an answer or a dispute, or if rivals wait 5 s longer than two plain writes |
+| `exercised` | Some kind of request never succeeded, nothing expired, or an overload turned no write away. So a cluster cannot pass by refusing everything |
+| `load` | The simulator got a wrong answer, lost a device, found a broken promise in the agents' records or, outside quick trials, fell behind; or a fault outlasted its run. If all nodes were off, its reads during that run may go unanswered |
+
+The `test_*.py` files show each checker catching doctored records.
+
+| The check leaves out | Because |
+|---|---|
+| The [targets](../../docs/performance.md) for load and waits | It makes 5,000 or 10,000 changes a second, and its limits are 1 s for a call and 60 s for a node's return |
+| `available` for questions about the present | Its askers keep to acknowledged time. The simulator's live questions count only if they are wrong |
+| That a node with an old or empty disk does not vote early | No second node fails while it refills. The seeded simulation covers this |
+| Power loss, partitions and full disks, in `local` | They need real machines. A killed process loses no unsynced write |
+| Damaged files, backups, spools, an agent whose memory fills, a flood of questions, the expiry of counts and packets, zones, upgrades, `losses` and `impact` | No client or fault has them |
+
+### On real machines
+
+[Deploy](../../docs/operations.md) a new cluster. On one more machine, whose clock agrees with the recorders', run the following. Make each fault by any means between a `begin` and an `end`.
+
+```sh
+python3 -m checks.promises drive run1 --cluster prod &
+python3 -m checks.promises begin run1 kill a   # returns when the load has room for it
+python3 -m checks.promises end run1            # returns when a is ready again
+python3 -m checks.promises finish run1; wait
+python3 -m checks.promises judge run1
+```
+
+| Kind | Meaning to the judge |
+|---|---|
+| `kill`, `pause`, `restart`, `freeze` or `step_clock` of one node; `add`, `drain`, `remove`, `rotate`, `node_restart` | Held to the limits of `available`. `add` and `remove` also say who the members must be |
+| `power_loss`, `cut_off`, `slow_disk` or `full_disk` of one node | The rivals must go on |
+| `overload` | `drive` floods the nodes with writes, and no question may fail |
+| Any other | Its waits are only reported |
+
+For a cluster with short ages, give `drive --retention SECONDS`.

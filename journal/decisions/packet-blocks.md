@@ -42,3 +42,16 @@ Not tried then: letting a switch hand over each hop already encoded, once for ea
 and handing over trains grouped by ending switch. The first would remove most of the work per flow,
 and the second most of the cache misses. [simulator-cache-misses.md](simulator-cache-misses.md) has the second, and a
 part of the first.
+
+## The format
+
+As of f3c83a8.
+
+Both kinds of block (`io.fabricwise.model.codec`) begin with a version, a CRC-32C, a time span, a
+count and a sorted directory of rack pairs. `BlockHeader.read` decodes only that. The rest
+is bit-packed columns, which a recorder unpacks once before it accepts the block. A packet block holds each flow once, IPv4 or IPv6, with its path. Each packet
+adds its time to the microsecond, its length and its IP id. Reading one pair unpacks the columns but
+builds only that pair's objects.
+
+A block may take 16 MiB and hold 1,048,576 packets and 65,536 pairs. A path may have 255 hops, and a
+hop 8 choices. Anything malformed or larger is refused with a `BadInputException`.

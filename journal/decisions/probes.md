@@ -46,3 +46,16 @@ to zebra only once it fits the socket's buffer. The adapter also left the socket
 
 A plain reader thread would have broken the marks. After a pause, the consumer can wake first, see an empty queue and vouch for changes that are still in
 the kernel. So `Drain` reads without blocking, under the lock, and the consumer asks the socket itself.
+
+## What counts as sent and lost
+
+As of f3c83a8.
+
+| | Default | To change it |
+|---|---|---|
+| Destination port | 7784, from 64 source ports. The last address only receives, so that others must find it by ARP | `port=N` |
+| Sizes | 24 bytes of data, half and all of the interface's current MTU, never fragmented. A path MTU that the host has learned is ignored | `--mtu`, if the fabric carries less than the host's interface |
+
+No probe is answered, so a loss belongs to one direction. One that is still on its way half a second after the end of its second is lost, as is one that
+the host refuses to send. One that finds its socket's buffer full is not counted. A copy counts once. A probe that is stopped or stalled is lagging, and one whose sockets may have
+overflowed leaves a gap, so neither is taken for loss, nor for delivery. Probes from a rack that the receiver does not know yet are counted.

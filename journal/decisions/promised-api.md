@@ -14,3 +14,16 @@ addition was needed for that: `Agent.connect` takes a path.
 
 The cost is that nothing stops a controller from calling a hidden method. The agent stays one flat package for the same
 reason: splitting it would make its package-private classes public.
+
+## What only tests and the simulator use
+
+As of f3c83a8.
+
+| Call | Gives |
+|---|---|
+| `Agent.into(history, startTime)` | Virtual time into a `MemoryHistory`, with no threads or sockets. `flush` before reading |
+| `Agent.polled(transport, placement, options)` | No threads: all work is done in `poll()` |
+| `Agent.start(transport, placement, options)` | The usual threads over any `Transport` |
+| `device.holdBack(true)` | A device that records but sends nothing, marks included |
+| `agent.takeAckMicros()` | The waits for acknowledgement |
+| `AgentOptions.ticker`, `seed` | Another monotonic clock, and repeatable jitter |

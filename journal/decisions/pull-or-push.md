@@ -2,7 +2,7 @@
 
 **Problem.** A proof of 335 vertices lies on 47 devices, and so on every recorder. Each dependent fetch is a round trip.
 
-**Method.** `experiments/run walks 5 50` walks the [1,000 large proofs](../../docs/peers.md#the-walks) in three ways, alternately, three times each, and checks the vertices.
+**Method.** `experiments/run walks 5 50` walks the [1,000 large proofs](../runs/peers.md#the-walks) in three ways, alternately, three times each, and checks the vertices.
 It is a model: the product's placement and the real graph, with a thread for each node and 0.25 ms for each message between two. It has no sockets, disks or caches, and no node fails.
 The counts of the fetched ways are exact. The waits were taken at a load of 47 to 61 on 32 cores.
 

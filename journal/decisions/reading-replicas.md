@@ -55,3 +55,35 @@ A waiting check asked its peers again every 100 ms, which would have been 45 tim
 - Coverage seemed enough to spot any stale replica. It is not: a replica that was away for the whole
   of a device's first incarnation shows no sign of it, and would claim that the device held nothing.
   A read from before the first known incarnation is now in doubt unless that incarnation is number 1.
+
+## A question's reads
+
+As of f3c83a8.
+
+The asked node runs the diagnosis, and fetches what the feed lacks a level at a time.
+
+1. Each read goes to one replica of its device: this node if possible. One that has not answered in
+   3 ms (15 for a large batch, and up to 40 if all are slow) is hedged with the next, and is ranked last until it does answer.
+2. A result says through when the device is complete. If that is not far enough and the device is still recording, the other replicas are asked, and the furthest counts. For any other device, or if a record is not
+   there, the replica first catches up on that device from its peers and then answers again. While any node is away or behind, a mark that is over 3 s old needs [a second replica](../../docs/replication.md#beyond-one-failure).
+3. A node that is asked for records also returns the ancestors that it holds. The asker keeps whole copies of the inventory, and of other devices that write little and that proofs keep citing.
+4. Once the tables show a loss, what its answer will probably read of the switches on its way is fetched with the pair's counts. The first read about a destination fetches that destination's recent records from the whole control plane. Later reads and questions are served from those.
+5. Each reply says when the device's relations last changed. The asker keeps what its selects found,
+   in up to a sixteenth of its heap, for any window inside the one it read, or
+   a later one if the relation is unchanged. So it reads a spine's links and members once,
+   and questions about one incident share their reads, also those still under way.
+6. A relation of up to 256 records that is asked for key after key is read whole, once.
+
+Switches' forwarding tables come from the index. Of an ECMP group with eight or more next hops, a trace decides the first, and takes as one those that hold the same all through the window.
+One that differs, changes or is cited is decided alone. Answers are the same without the index.
+
+A replica that could not check with its peers never says "absent": the read is `unreachable`, and
+the answer incomplete.
+
+The Java client asks the node with the fewest of its requests under way, and a node that has been answering twice as slowly gets half as many questions. But one pair keeps to one node, unless that has lately failed or has three more requests under way than another. It asks a second when the first is
+slow, and sooner if it answers nothing. It does that promptly for a tenth of its requests and
+ten more a second, and for any request after 2 s or whose node alone has been silent for 300 ms, so an overloaded cluster is not asked everything five times. A busy node turns such a second request away, and the loser is cancelled once 300 ms old. The client keeps at most 32 requests open to one node.
+Questions beyond that wait in one queue, for whichever node first has room. If a node has three under way and has answered none for 60 ms, while another has, they are offered to the others.
+
+With 64 racks or more, a starting node compiles its code with up to 600 practice questions, one at a
+time, once it no longer stands by, and only while no real ones come. It rests twice as long as each took. Nothing is recorded.

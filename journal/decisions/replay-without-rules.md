@@ -38,3 +38,21 @@ its entries, and no record says so.
 
 A removed permit is not named if a later version renumbered the deny above it. A route that a restarted
 controller leaves out is unexplained when the switch's device restarted with it. `DiagnosisTest` pins both.
+
+## Where it leaves an answer incomplete
+
+As of f3c83a8.
+
+With citations alone, replay cannot make an entry that the app never made, and does not know what had to be absent.
+The answer names its best guess, is incomplete, and lists the app as `unrecorded` when:
+
+- a link fails under entries that another fault has already taken away;
+- while a tuple was away, a line or tuple came that names the same switches or prefixes and that nothing cites, or one of its inputs changed;
+- undoing the change that began the loss is not enough, and no deny or discard shows why;
+- a tuple was set off by a change that stays, and the undo only alters one of its inputs, such as a count;
+- a version that came while a tuple was away has made something else of the same inputs;
+- a cause is an older member of a list or count;
+- a later version rewrote the deny above a removed permit;
+- the app, a repository or a monitor made over 10,000 records since the fault.
+
+A fault that was undone and made again while its switch was unheard also leaves the answer incomplete, with that switch as `gap`.

@@ -61,3 +61,36 @@ outranked output, no second derivation in recursion, stale rivals) were each cau
 A new text of a fan-out rule is evaluated in full, twice. When the two texts differ only by a condition, the
 engine could join on that condition alone. An output key with very many derivations can cost their number
 squared.
+
+## What a commit reports
+
+As of f3c83a8.
+
+Inserts, deletes and deploys gather until `commit`, which calls the listener for each derived or
+underived tuple. The listener returns a handle, which later changes cite. A deploy replaces all of
+one owner's rules, and leaves alone those whose text is the same. An engine is for one thread.
+
+- **Only net changes are reported**, once for each key. A new value is one derivation.
+- **Causes come before effects.** Stored relations come first, then new outputs in declared order, then
+  lost outputs in reverse order.
+- **A derivation cites** its trigger, its other positive body tuples, and its rule. An absence is cited
+  only when a removal was the trigger. A removal cites what ended it, and its rule.
+- **One witness is cited**: the first by owner, rule name and body rows. `count` and `collect` cite one for
+  each value. When a stored tuple loses its witness but still holds, it is derived again and its
+  dependents are not. An output whose value stays is not reported again, so what it cites may be gone. `explain` of its key then adds the inputs and the rule that hold it now.
+- **A commit that may never end fails**, naming the rule: after 1,000,000 recursively derived tuples or 5
+  billion rows looked at, or at a text or list longer than 65,536. The engine then
+  refuses further use. A deploy cannot change a relation's declaration.
+
+### Forwarding programs
+
+`Pipeline.standard()` is thread-safe. Its `forward` takes one packet through one switch's `Tables`, by member number `hash mod n` in name order.
+`explore` takes every member, and splits a header space only where an entry that it consults covers a part of it. It gives up at 1,024 parts, or 4,096 for IPv6.
+In a predicted share, addresses and members weigh the same, and a named port or protocol as much as all the others together.
+
+`new Pipeline(program)` runs any other program that keeps to these rules. Diagnosis always uses the standard one.
+
+- A packet starts as the event `packet(src, dst, port)`, and is done at `forward(src, dst, port, next)` or `end(src, dst, port, outcome, next)`. Every event begins with those three fields.
+- `relay` is a `forward` that tells the next switch who sent it. `enter(src, dst, port, table)` is raised again as `visit`, with that sender added. `packet` and `visit` may declare a last field `protocol`.
+- The rules for one event exclude each other. The first that fires is taken. Only a `pick` at the end of a body offers a choice.
+- A header field is tested only in a `where`, as `contains(Column, Field)`, `Column == Port` or `Column == Protocol`.

@@ -66,3 +66,12 @@ That spares the next stop a slow node, but was not the whole cause. The run's re
 The stop itself and the client's hedging were read too, and left. A node closes its port first, so requests fail at once and move on. A hedge cannot help when every node waits for the same peer.
 
 The check was also tried on three nodes of one core each, on a busy machine. That says nothing on waits: before and after, they were up to 2.5 s for a question even with no fault, and none failed.
+
+## What ready means
+
+As of f3c83a8.
+
+A node is *ready* while it has all that the nodes which are up can give it, and hears most of its cluster. After a start it must also once see every shard with all its copies, none moving, and no node *warming up*.
+It does not wait for a node that has been silent for 5 s, so one death leaves the others ready. Do not restart a node for not being ready.
+
+In its first 40 s, a node is warming up unless it has served for the last second on at most three quarters of its cores. Until then it could not take over a neighbour's work.

@@ -68,3 +68,19 @@ Only whole intervals inside the window were compared, so a window that ended 0.4
 when in a second a packet went, so blaming that second is wrong whenever the loss began just after the window. Estimating the onset from the
 next second's share fails on uneven flows: one second of a 33% loss read anything from 15% to 61%. So the window ends before such a second, and
 says so. For the same reason a live window ends with the last closed second, up to 1.3 s back, unless the tables show an open fault.
+
+## The exact rules
+
+As of f3c83a8.
+
+Packets that were sent, but neither delivered nor dropped where the tables predict, are an outage if they exceed
+0.1% of those sent by more than chance would: 33 of 10,000, or 6 of 100. More is allowed for in a second in which the tables' own loss begins or ends.
+The counts are the switches' own, or else the racks' [probes](../../docs/traffic.md#probes). A source that stops sending loses nothing.
+
+| Question | Answer |
+|---|---|
+| Where? | Where switches reported most of the drops. Otherwise it is `silent`, at the switches that received more of the pair's bucket than they handled in the last 900 intervals. One that may have lost only other pairs' packets makes the answer incomplete. Probes cannot place it |
+| Since when? | Up to a day before the window. It is cut where its places change, and while the tables keep the pair from them |
+| What share? | The counted one, since it last jumped fourfold. In under 100,000 packets it is at most what the tables send through those switches, and at least the part of that which they surely lose |
+| When is it over? | Once about 45 more packets should have been lost, and the lull is longer than its own earlier ones make likely |
+| Beside a fault? | An open fault is diagnosed, and the rest is `context.unexplained`. If that is the newer, or it is not known which ended last, the answer is incomplete. A fault as old as the records hides no such loss, and is then listed in `context.earlier` |

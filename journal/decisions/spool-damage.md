@@ -32,3 +32,23 @@ Reading finds the next run by trying every byte for a length, a first tag and a 
 
 A listener's exception reached the thread that tends all devices, which stopped the agent. Listeners and the watermark are now guarded. `FlowView` is the program's code too, and
 less plainly so: one that threw half way left half a flow in the block, which then could not be sealed. The writer now takes that half back.
+
+## What the next process finds
+
+As of f3c83a8.
+
+Entries are written in runs of one stream, of about 4 KiB or one block, each with a checksum. Damage, or a file that is cut short, costs the runs that it touches, unless the cluster already has them.
+Their numbers are filled with gap records, or with empty blocks, and all before and after them is saved.
+
+| Found | Result |
+|---|---|
+| Damage, by the next process | The stream's marks end before it, so the time from there to the next incarnation is a gap. Later records can still be exported and cited |
+| Records made while cut off, if the machine has since booted or been suspended | They are saved. Nothing shows that their times are right, so the marks end where the recorders last answered. The next process can tell a suspension that is longer than 100 ms plus its first round trips |
+| Damage to counts or packets, while the device runs | A gap for their time. The device goes on |
+| Damage to changes, while the device runs | It goes on as the next incarnation, and must [restate](../../docs/agent.md#lost-records) its tuples. `acknowledgedSeq()` never passes the damage |
+| A file that cannot be opened or read | `Agent.connect` throws, or a running stream waits and tries again. Nothing is deleted |
+| Leftovers that the cluster finds invalid, as under the wrong credential, or of an incarnation that has expired whole | They stay for the next process, and count towards the spool's size. Delete the files to give them up |
+| Leftovers that reach past the beginning of a later incarnation | Those from before it are saved. The rest are refused as superseded and dropped, with a warning, and `flush` is false once |
+| Leftovers for another cluster, which the file `lock` names | `Agent.connect` throws. Delete `lock` to send them all the same |
+
+A file ending in `.unmarked` tells the next process that a stream's marks must not be sent.

@@ -4,7 +4,7 @@
 without a leader from a throw-away test with 64 KB entries. This is the same choice on the fabric's own records.
 
 **Method.** `experiments/run copying 10 streams 10 streams 10 streams 64`. Five JVMs on loopback get the
-[same tape](../../docs/peers.md#the-records): 44,000 records and 6.1 MB a second, a tenth of Tallgrass, in a batch every 10 ms.
+[same tape](../runs/peers.md#the-records): 44,000 records and 6.1 MB a second, a tenth of Tallgrass, in a batch every 10 ms.
 After 15 s of warming up, 20 s are measured. Then one node is killed, and the next 5 s are measured from the moment that it has gone.
 
 One side is the whole recorder: TLS, checks, journal, blocks and index. The other is Ratis 3.3.0 with a synced log, its default

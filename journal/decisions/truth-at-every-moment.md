@@ -73,3 +73,69 @@ renumbered, which gives the inventory the same records. Both that and a new rack
 
 A restart loses no state here, since a real gap rightly makes answers incomplete, and `WithheldRecordsTest` covers it. It does lose the second's counts. That alone left 4.7% of the
 answers without delay incomplete, mostly for a transit switch whose counts nobody needed.
+
+## How answers are judged
+
+As of f3c83a8.
+
+The simulated controllers run again from the start without each change, and if need be without each
+pair, triple, and up to five. An undo shortens the queues, so each write of a rerun is moved to the time at which it really came. A full table that then holds what it really held refuses the same route again. Plain table lookups follow every path, port and half of both racks, in every state
+that a run goes through. No code is shared with diagnosis, apart from the rule language that the apps are written in.
+
+The truth is that of the window which the answer states, by [the definitions](../../docs/answers.md).
+An answer that lists [loss that was there already](../../docs/diagnosis.md#outages) as going on may be about the other headers alone.
+A *leak* is loss of one sort at one place. It is a transient if a link or switch failure began it with no line's help, and that failure's own rerouting ended it within 5 s, while the part
+was still down. A transient is no loss, in a rerun either.
+
+| Part | A right answer |
+|---|---|
+| `proof` | Is closed |
+| `window` | Ends at `until`, or within 3 s of a live question, and begins no later than asked or than the racks are recorded. An edge may move inward to a whole second if silent loss begins or ends in that second, or need not show outside it |
+| `verdict` | Is the true one |
+| `causes` | Names every change whose undoing ends the loss at that moment, and no other: not its repair, nor an earlier flap. Where no single undo is enough, a whole smallest set and nothing outside the smallest sets |
+| `loss` | Has the true symptom and places, the lost headers' `began` and `ended` to 20 µs, and a `share` from the tables to 0.03. For a spell that is over, these describe it just before the change that ended it first took effect on the path. An observed share is the run's own count. What only counts can show gets 2 s plus 200 lost packets at each edge |
+| `repair` | Names the undoing of a cause if that ended the loss, or has been made and will end it alone. `applied` says which |
+| `trigger` | Is a step whose effect began the loss |
+| `possible` | Is empty in a complete answer, and shares nothing with `causes` |
+| `confirmed` | Is confirmed, unless an app hides a rule or `context.untried` has an entry. With such an entry it is never confirmed |
+
+### What may go either way
+
+The first three are graded plainly right. An answer that needs one of the others is counted as "right by another reading".
+
+- A drain, shutdown, written route or full table that had kept packets off the faulty path, whose removal took effect in the second before the loss
+  began, and that would end it if put back, alone or in place of one undo of a smallest set. Nothing recorded says whether
+  that was a repair. A route on the switch that loses the packets may be of any age.
+- A joint cause that holds by one of the readings below and not by another, or without which a transient would have caught the packets first.
+- A bug that keeps routing from avoiding a failure, for as long as sound rerouting would still have been under way. No record says how long that is.
+- A leak of at most 5 s that is nearly a transient: another change ended it before rerouting could, or rerouting ended it and other loss went on, or
+  rerouting ended it and the failure had not begun it. Each failure's leaks may go their own way.
+  A dead member that only a deploy or rollback removed is a fault.
+- Loss that a rerun has, or lacks, when it keeps its own pace. A repair whose undoing only puts off the same fault.
+- Silent loss of under 200 packets in the window, or under 40 once it has lasted 2 s, counting from its first whole second. The oracle counts the packets that it expects to be lost.
+
+A write that only a rerun makes has no real time. An answer that is right only if all those came as early, or as late, as they could have is counted
+apart like [a twin's](#what-no-record-shows), and is wrong if it is `confirmed`. The judge was adjusted after misses were seen: see
+[its review](../decisions/other-timings.md#the-oracle-and-its-review) and [its later changes](../decisions/guesses.md#changes-to-the-judge).
+
+### What no record shows
+
+An undeclared bug can come while another fault already keeps away, or holds, every tuple that it would touch. The answer
+then lacks its deploy, or names a change whose undoing the bug would defeat.
+
+For each answer that is not the truth, the generator therefore plays *twins*, in which one undeclared bug does no harm. If a twin leaves the same
+state records on every device up to the window's end, and the answer is right for it, no complete answer is right for both. That answer is counted apart, unless it is
+`confirmed`, which makes it wrong. `why` names the deploy in [`context.untried`](../../docs/causes.md). `UnseenBugsTest` has six such plain incidents.
+
+### Reading the generator's output
+
+An incident takes about 7 s of CPU, and all cores are used. The exit code is 0 only if no answer is wrong, 98% of those
+given afterwards are complete, and 99.5% of them where nothing is delayed.
+
+Each answer that is not right gets a line with its seed, its moment, the first part that is wrong, the truth and the answer:
+
+    wrong seed 35 discard moment 117.9365 live_delayed (just after the undoing of c1 is made): verdict: unexplained, not cause | ...
+
+In a truth, `[[c1], [c3]]` means that undoing either change ends the loss, and `[[c1, c3]]` that both must be undone.
+
+Seeds from 1000000000000 up also draw racks on two switches, parallel cables and filters by protocol.

@@ -23,3 +23,16 @@ A wrong guess: that a gap matters to a silent loss's beginning only if it comes 
 
 Another: that any switch's gap could hide a silent loss's evidence. One off the way can only change the symptom, which takes most of the run's packets (C981).
 A gap of a filter's own switch does hide the evidence, however short it is (C975).
+
+## Whose counts are needed
+
+As of f3c83a8.
+
+| Switch | Its counts are needed |
+|---|---|
+| The source's | While packets enter there: not while it is down, unplugged or detached and another carries them |
+| One where the tables end packets | In seconds when the other counts do not add up |
+| Any other | For packets that no switch is known to have delivered, dropped or silently lost. Those on the way and the destination's are asked first, and then their neighbours, cable by cable. A silent loss needs one off the way only if the unknown counts could change its symptom |
+
+An answer that rests on a needed count which is shed, late or expired is incomplete, and names the switch. A silent loss with such a count in it or right before it has no `began`.
+A switch that dies takes its last second's counts along. Only `traffic` is incomplete for that, as it is if the search would pass 2 million intervals, summed over the switches.

@@ -23,3 +23,13 @@ The check does not depend on which release has swept. For each version that a re
 
 The histories are harsh on purpose: a third have slow clocks, and a third respell most records. Of two entries that flap 1,000 times and cite each other, fewer than 20 records stay.
 What is left is [W930](../bugs/W930-late-citation-of-a-key-without-a-past.md) and [W932](../bugs/W932-swept-copy-differs-near-quick-edits.md).
+
+## Which version a citation means
+
+As of f3c83a8.
+
+Clocks may differ, so citations come before times. A moment includes whatever its records cite, even if that is dated later. Where another
+device's key was edited within 3 s of a citation, the version meant is settled by order (each change that only the key explains needs an edit of its
+own), or else by a field in which the versions differ and only one has the citing tuple's value. Near a gap, or against such a field, order settles nothing, and it picks a version that was already replaced only if the values bear it out.
+An edit that is dated after the citation replaces the clocks' version only if the values rule that one out: its prefix cannot give the tuple's, or the tuple had its value and gave it up. If nothing settles it, the answer is incomplete, and the other edit is `possible`, unless it is named anyway.
+Citing by id avoids this, and holds at any skew.

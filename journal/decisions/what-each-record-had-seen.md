@@ -72,3 +72,23 @@ The last row is the honest one: the first 90 seeds had flattered it.
   once routing has had its time. If another change gets in first, a joint cause can be missed.
 - Reads are still batched by abandoning work and running it again, in `BatchedReads` alone. Reading directly would take hundreds of round
   trips until each node holds a copy of the control plane.
+
+## Changes that are on their way
+
+As of f3c83a8.
+
+Each entry is replayed from the inputs that its record had seen.
+
+- A fault that has been taken back stays the cause until the repair reaches the switches. If nothing else has touched the
+  paths since, and no other undo now ends the loss, the answer shows them as they were just before the repair was made. Joint causes that were repaired together are all named.
+  So they are if a repair moved the loss before it ended it, as when a leaf has its route back before the spine.
+- If a repair deletes the faulty entry and adds it again, the answer is about the time before the deletion, also if that has no origin. A loss that outlasts such a deletion, and has no other cause, is incomplete (`unrecorded`).
+- Routers and switches that an adapter watches are heard in any order. So a loss that stayed the same until its repair came has the causes from just before that.
+- While such a router holds what a saved repair takes away, or its route is [`unsettled`](../../docs/adapters.md), only single undos are tried. If none ends the loss, the answer is `in_flight`.
+- An entry that outlives a rollback is put down to the version that made it.
+- A change that has not reached a switch is no cause of loss there.
+- An entry that is missing or stale is a bug only if the app has [stated](../../docs/model.md#sent-and-applied) that it sent everything that follows
+  from the input, and the switch that it applied it. Until then a new version may be late or may never send it, and the answer is `in_flight`.
+- Without statements, so it is if a late entry waits for the return of a link or switch whose failure is not among the causes.
+- So it is if the window ends between a failure and its rerouting and the causes then differ, or if an entry may follow from several versions of an input with one stamp.
+  Rerouting gets 5 s for that. If it is later, undoing a route that is pinned to the dead link would still lose packets, so the pin is a cause only from the rerouting on.

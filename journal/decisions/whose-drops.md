@@ -86,3 +86,51 @@ and adjoining seconds in one read, `why` takes 0.1 to 0.2 s and the impact is ex
 `impact` searched for causes just before each change showed on each broken pair's path. In the middle of a rollout a search tries all the first state's plumbing, and took 2 to 3 s, against 0.05 s at rest.
 Those stages are now searched only for a change that had reached the path. On the lab's saved history that took the list from 16.5 s to 5.0 s (single runs).
 What is left is one search that `why` needs too, to judge a link's transient. On the lab itself, sharing two cores with it, four runs took over 10 s, 10 s, 9 s and 14 s, against 40 s and no pair. So the aim of 10 s is not met, and that search is the next thing to speed up.
+
+## The exact rules
+
+As of f3c83a8.
+
+A switch counts a pair's drops by outcome, not by entry. A drop is given to a loss only where the records show it.
+
+| The records show | So |
+|---|---|
+| A gap in the switch's tables | That second is no entry's |
+| Nothing else could feed the counter in that second | The drops are its own |
+| The dropped packets, which are [kept](../../docs/storage.md#retention) for 6 hours | They divide the counter, and outweigh the next two rows. Those do not stand in for packets that were shed or are late |
+| The other headers were silent for 2,000 packets on that way, right up to the drops. A later silence shows nothing, since clients give up. A silence ends with a pause of over 5 s in the pair's traffic, or with a fault that hid it | The drops are its own, unless they are so few that chance could explain it |
+| The counter stepped up or down in the second when only its headers came or went, beyond all of up to 60 seconds on the other side, with no such pause between | It is in use, and its drops have only bounds |
+| None of these | It may be harmless. An answer that depends on that is incomplete (`unrecorded`) |
+
+Packets are read for the first, last and worst second of a shared counter, and for the latest 50,000 that the pair sent for a share, 200,000 for
+use and a million for an impact. A share is taken from one stretch of a loss only if every other stretch may have had the same.
+Otherwise it has the bounds of the whole. All probes share one count, and never show that headers are unused.
+
+**Unused headers.** Headers that a filter shuts are unused if 2,000 packets passed it, and none of its drops can have been theirs. A wider fault's drops count only if they are shown to be. If they have been shut since the records began, one delivered packet is enough. Clients give up, so the window does not
+decide that: it goes by the window, the hour before it, and the first 15 minutes after the filter shut them, while those counts are kept. A gap in the filtering switch's counts in that time leaves it open, and so does another fault that has kept a host's packets from the filter, unless they are recorded. To ask about such a port or protocol, use `--port` or `--protocol`.
+
+### Lists of pairs
+
+`losses` lists the pairs for which `why` finds loss in the window. `impact` keeps those for which the change is the trigger or a cause, of any of the lost
+headers, at the loss's end or just before a further change showed on the path. A state that lasted under 5 s, and gave way to a change that was already made, counts only for
+changes that had reached the path. Any record of a change names it: either half of an edit, a restatement, or a line's new number. Both lists end at least 3 s ago.
+A rack is paired with itself if it has two subnets of one family, or its switches counted such packets.
+
+| Case | `impact` gives |
+|---|---|
+| One of several causes | The packets that would not have died there without it, or would have with it alone. So a filter has none while another fault hides it |
+| A counter that cannot be divided | `packets` that are surely its own, and `packets_at_most`. The list is incomplete |
+| A deny that may be harmless, a cause that is only likely, or a deploy that `why` takes on trust while the loss outlasts a cause's undoing | No pair. The list is incomplete |
+
+| Fabric | Pairs that are traced | Window |
+|---|---|---|
+| Up to 50 racks | All. A broken pair that sent nothing is listed last, and `idle_included` is true | Any; 15 minutes by default |
+| Larger | Those whose counts show a drop or a significant loss, or whose source's switch died or came back, worst first until the list is full. Then up to 10,000 from racks whose switches keep no counts | By default 120,000 device-seconds (20 s on 6,000 switches), and no more than 15 minutes. In a longer one, silent loss is found only where a switch's own counts show it, on the pairs that lost packets in its first 5 s |
+
+Without `--since`, `impact` covers the change's life, until it was undone, and 15 minutes more; a removal lasts until the line is put back. For `FILE:LINE` that begins with the line's last edit but one.
+Of a line that is as old as its repository's records, or a removed one that had its number, it covers 15 minutes at most. In a larger fabric a life counts as a longer window from ten times the default.
+A change that was never recorded is an error, unless its device is behind.
+The figures of an incomplete list are lower bounds.
+
+A list is incomplete if it ends before recording began, or if a larger fabric lacks counts from a switch, other than within 3 s of its being down.
+So it is, as `too_large`, with more uncounted pairs than that, or after 40 s, 6,000 diagnoses, 2 million state records or 10 million rows in all.

@@ -60,4 +60,4 @@ Release 0.1.0 called an answer complete unless some code said otherwise. Now tim
 
 ## Formats and protocol
 
-The [changelog](../../CHANGELOG.md#commit-8018822) lists each change. The store's format became `fabricwise store 5` in 20d9ec8. It opens version 4, and 0.1.0 refuses it.
+The changelog of 8018822 lists each change. The store's format became `fabricwise store 5` in 20d9ec8. It opens version 4, and 0.1.0 refuses it.

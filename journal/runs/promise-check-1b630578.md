@@ -32,7 +32,7 @@ For three and a half minutes the host took 7 to 26% of the cores' time. That fel
 | Broken (6) | P10 and P131 (W1576), P29 (C56), P32 (K31), P148 (C1575); and P60, where the check may be out of date |
 | Not exercised, or too little (34) | P74, P82, P95, P108, P111, P117, P119, P121, P122, P124 to P126, P128, P130, P137 to P139, P145, P149, P150, P161 to P163, P166 to P175; and P68, with too few complete answers |
 
-*Held* means that no case of these checks broke it. Many have [open bugs](../../docs/promises.md#each-promise) in other cases, and P118 to P147 have only one or two cases each.
+*Held* means that no case of these checks broke it. Many have [open bugs](../../checks/promise-check/TESTS.md) in other cases, and P118 to P147 have only one or two cases each.
 
 | Promise | What happened |
 |---|---|

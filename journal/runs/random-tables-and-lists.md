@@ -19,5 +19,5 @@ start, 35 differed, each in the loss's beginning. That is the sign of [W04](../b
 **The written cases.** All twelve feeds gave their expected results, as did the slow roll-out at 300 moments, and five of the six scenarios of diagnosis. Lists before recording began, of a mistyped table
 and of an unknown line were incomplete. Not checked again: the busy day, whose run did not end within 200 s on busy cores; the 45-minute post-mortem; the generated seeds; repeats after expiry; paging; and the rows about the page.
 
-**Caveats that stay** in [diagnosis.md](../../docs/diagnosis.md#what-diagnosis-cannot-see) and can make a complete answer wrong. Neither was attempted. Another pair's silent loss can add a switch to `at`, since switches count by bucket.
+**Caveats that stay** in [diagnosis.md](../../docs/concepts.md#what-it-does-not-support) and can make a complete answer wrong. Neither was attempted. Another pair's silent loss can add a switch to `at`, since switches count by bucket.
 And a dead member's loss that ends within 5 s is taken for a transient while the controller's records are missing.

@@ -16,8 +16,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * Flows shaped as in docs/scenarios.md, over the Tallgrass fabric. Template and member seqs are
- * made up: fixed for a switch and a destination, and scattered over the switch's first 16,000.
+ * Flows shaped like the simulator's, over the Tallgrass fabric. Template and member seqs are made
+ * up: fixed for a switch and a destination, and scattered over the switch's first 16,000.
  */
 final class ReferenceTraffic {
   static final int RACKS = 5376;

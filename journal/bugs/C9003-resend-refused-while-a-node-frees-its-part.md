@@ -8,4 +8,4 @@
 
 **Fix.** No stream of changes is freed any more, as [L1475](L1475-restarted-peer-copies-a-freed-incarnation-back.md) explains. The peers know the incarnation's length, so the lines are repeats. A rule for this moment alone was not tried, since each earlier one had left another moment open.
 
-**Test.** `python3 checks/promise-extra resend_after_pause`. The finder's script waited for the stream to be freed. This has the same trigger and waits for the sweep, and also demands that the lines pass in the end.
+**Test.** `python3 checks/promise-check resend_after_pause`. The finder's script waited for the stream to be freed. This has the same trigger and waits for the sweep, and also demands that the lines pass in the end.

@@ -1,6 +1,6 @@
 # W3700: a replica that was behind hid a gap that was stated late
 
-**Found by** `late_gaps` in `checks/promise-extra`, which was written to try the feed's longer trust. The feed held. The replicas did not, and 075b8ad1 has the same fault.
+**Found by** `late_gaps` in `checks/promise-check`, which was written to try the feed's longer trust. The feed held. The replicas did not, and 075b8ad1 has the same fault.
 
 **How it showed.** A writer states a gap over time that it has marked, while one node is dead, cut off or behind a thin cable. Up to 14 s later that node gave complete answers about a time inside the gap:
 10 of 10,340 from `why`, `trace` and `tuples`. At first only `tuples` failed, because `why` reads 5 s beyond its window, and the test's windows ended too close to the fault.

@@ -44,3 +44,23 @@ What is left to gain is CPU, and not order.
 
 Beside the tests, the install check ran 2.4 times slower, and once found the panel of lagging devices empty while one node of three was dead. A node empties that gauge when it does not hear a majority, or is behind.
 The logs were not kept, so starvation is the likely cause and is not shown. That check now runs last, on idle cores.
+
+## On 32 cores, order matters again
+
+At f3c83a8 CI took 1,274 s on 32 cores. Its critical path, from the log:
+
+| Stretch | Seconds | Busy | Change |
+|---|--:|---|---|
+| A quick build of the copy, and of the last release | 84 | A few cores | It runs beside the checked build, and the release is built in `upgrade` |
+| The checked build | 234 | A few cores, and the promise check | None |
+| cli, recorder and simulator | 656 | All cores for 530 s. Then `HardMomentsTest` (609 s, on one thread) | Its rows run three at a time, as do the tests of `MomentSurveyTest` (458 s) and `PinnedAnswersTest` (210 s) |
+| The short modules, which waited for a place | 130 | Two long classes | They have a fourth place from the start, with a JVM for every ten cores |
+| `install`, alone | 166 | A third of the cores | With 24 cores or more it runs during the checked build, and the tests wait for its end |
+
+The other steps, in turn, took 930 s, and would have become the critical path. With 24 cores or more they are two chains.
+
+`PinnedAnswersTest` was slower on 32 cores (163 and 210 s) than on 12 (118 s). Its parallel stream played an incident on every core, in a heap of 1 GB.
+Told that it had 32 cores, its generated half used 296 s of CPU and had three full collections; with 3 cores it used 195 s. The simulator's tests now play eight incidents at a time.
+We guessed that the serial collector would save CPU, and it did not: 223 s against 195.
+
+No test, seed or limit changed. The price is 27 test JVMs at the peak in place of 24.

@@ -390,3 +390,10 @@ python3 -m checks.promises judge run1
 | Any other | Its waits are only reported |
 
 For a cluster with short ages, give `drive --retention SECONDS`.
+
+## Three checkers became two
+
+`checks/promise-extra` had its own command, namespaces, report and a second copy of the HTTP client. Its 26 parts are now phases of `checks/promise-check`, with the same claims, and one table shows every promise.
+
+`checks/promises` stays apart. It needs no root, CI runs it, and its `drive` works on real machines, while the other gives each node a network namespace. Their writers and their models of the truth differ too,
+so joining them means rewriting about 3,500 lines of checkers, and showing again that each catches a doctored record. That has not been done.

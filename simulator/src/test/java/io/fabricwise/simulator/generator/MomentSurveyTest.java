@@ -15,11 +15,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A quick share of {@code fabricwise sim generate}, which replays any moment that fails here. */
-@Execution(ExecutionMode.CONCURRENT)
 class MomentSurveyTest {
   private static final int MOMENTS = 8;
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void causesStayTheSameWhenEverythingTakesAHundredTimesAsLong() {
     Set<Kind> kinds = EnumSet.of(Kind.DELETED_ANNOUNCEMENT, Kind.PINNED_ROUTE, Kind.REPAIRED);
 
@@ -31,6 +31,7 @@ class MomentSurveyTest {
   }
 
   @ParameterizedTest(name = "with statements: {0}")
+  @Execution(ExecutionMode.CONCURRENT)
   @ValueSource(booleans = {true, false})
   void noAnswerAboutAnIncidentOfAnyKindIsWrong(boolean statements) {
     Set<Kind> all = EnumSet.allOf(Kind.class);
@@ -44,6 +45,7 @@ class MomentSurveyTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void aDiagnosisThatIgnoresTheEndOfTheWindowFailsTheSurvey() {
     MomentSurvey survey =
         MomentSurvey.run(

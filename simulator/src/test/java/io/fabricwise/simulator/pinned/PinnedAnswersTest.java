@@ -32,7 +32,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
  * No answer changes, and none gets dearer, unless its commit says why. {@code -Dpinned.update}
  * writes the files anew.
  */
-@Execution(ExecutionMode.CONCURRENT)
 class PinnedAnswersTest {
   private static final Path FOLDER = Path.of("src/test/resources/pinned");
   private static final long FIRST_SEED = 60_000_000;
@@ -40,6 +39,7 @@ class PinnedAnswersTest {
   private static final int MOMENTS = 3;
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void questionsLikeThoseOfOncallWithTheIndexAndSharedFindings() throws IOException {
     VirtualRun run = new VirtualRun(ScenarioReader.read(FOLDER.resolve("oncall-small.yaml")));
     Diagnoser diagnoser = new Diagnoser(following(run.history()));
@@ -56,6 +56,7 @@ class PinnedAnswersTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void generatedIncidentsFromRawRecords() throws IOException {
     compare(
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)

@@ -25,7 +25,7 @@ def print_report(results, everything):
             for found in r["problems"].get(number, {}).items()
         ]
         state = "broken" if problems else "held" if checks else "not exercised"
-        print(f"{number:4}{state:14}{checks:8} checks  {text[:90]}")
+        print(f"{number:5}{state:14}{checks:8} checks  {text[:90]}")
         for phase, kind, cases in problems:
             any_broken = True
             print(f"      {phase}: {len(cases)} x not so: {kind}\n          {cases[0][:420]}")

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -29,6 +31,7 @@ public final class ClockCheck {
   private final Runnable ping;
   private final Queue<Waiter> waiting = new ArrayDeque<>();
   private final Map<String, Long> machines = new HashMap<>();
+  private final AtomicLong waived = new AtomicLong();
 
   /** {@code ping} sends one at once. The regular ones make up for any that is lost. */
   public ClockCheck(Host host, Peers peers, Runnable ping) {
@@ -89,8 +92,17 @@ public final class ClockCheck {
     return peerTime - time <= ageMicros + MOST_BEHIND;
   }
 
+  /** Whether a time has since been let pass while the node was cut off. Safe on any thread. */
+  public BooleanSupplier watchForWaiver() {
+    long before = waived.get();
+    return () -> waived.get() != before;
+  }
+
   public void tick() {
     while (!waiting.isEmpty() && host.peers().stream().noneMatch(peers::isUp)) {
+      if (!host.peers().isEmpty() && !host.known().placement().isQuorum(host.name()::equals)) {
+        waived.incrementAndGet();
+      }
       waiting.remove().done().accept(true);
     }
   }

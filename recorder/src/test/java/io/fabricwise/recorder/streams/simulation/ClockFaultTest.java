@@ -124,6 +124,26 @@ class ClockFaultTest extends Story {
     assertThat(takesItsTimeForThePresent(a)).isTrue();
   }
 
+  /** W5700. */
+  @Test
+  void aTimeThatNoPeerCheckedIsKnownAsSuchOnceThePeersAreBack() {
+    var checked = a.node().watchForUncheckedTime();
+    assertThat(takesItsTimeForThePresent(a)).isTrue();
+    assertThat(checked.getAsBoolean()).isFalse();
+    a.freeze();
+    time.runFor(10 * SECOND);
+    Runnable heal = cluster.isolate(a);
+    a.resume();
+
+    var unchecked = a.node().watchForUncheckedTime();
+    assertThat(takesItsTimeForThePresent(a)).isTrue();
+    heal.run();
+    time.runFor(5 * SECOND);
+
+    assertThat(a.node().nodes()).allMatch(node -> node.up());
+    assertThat(unchecked.getAsBoolean()).isTrue();
+  }
+
   /** W1020. The first reply comes from the node that stood still with it. */
   @Test
   void aZoneThatWasFrozenDoesNotVouchForItsOwnTime() {

@@ -34,7 +34,7 @@ from phase_credentials import credentials
 from phase_edges import edges, interfaces
 from phase_indexed import indexed
 from phase_limits import citations, heaps
-from phase_members import members, small_disks
+from phase_members import heavy_drain, members, small_disks
 from phase_outages import outages, returns
 from phase_overlaps import overlaps, overlaps_by_key, overlaps_without_rules
 from phase_releases import releases
@@ -64,6 +64,7 @@ TIMED = {
         zones,
         disks,
         members,
+        heavy_drain,
         retention,
         clocks,
         overload,

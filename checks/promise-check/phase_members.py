@@ -86,6 +86,25 @@ def members(run):
     restore(run, as_of, repeats)
 
 
+def heavy_drain(run):
+    """The drained node's disk goes at once, so the others must have all its packets and counts."""
+    cluster = run.deploy("abcd").up()
+    run.begin(cluster, declares=True, simulator=75, load=0.25, packets=40)
+    time.sleep(15)
+    with run.fault("drain a; kill b during the moves; remove a", "P37", keeps="P37"):
+        command(run, "P38", "node", "drain", "a", "--no-wait")
+        moving(run, "d")
+        bounce(run, "b")
+        command(run, "P38", "node", "drain", "a")
+        settles(run, "P38", "bcd")
+        command(run, "P38", "node", "remove", "a")
+        cluster.client.members.remove("a")
+        cluster.stop("a")
+    with run.fault("then kill c", "P29", keeps="P39"):
+        bounce(run, "c", 3)
+    run.finish()
+
+
 def leader(cluster):
     return next(
         (name for name, node in cluster.view("a").items() if node["keeper"] == "leader"), "c"

@@ -9,13 +9,23 @@ class ProbationTest {
 
   @Test
   void aNodeOwesCopiesOnlyOnceItIsOvertakenTwiceInARow() {
-    probation.onOvertaken();
+    probation.onOvertaken(System.nanoTime());
     probation.onOutcome(true);
-    probation.onOvertaken();
+    probation.onOvertaken(System.nanoTime());
     assertThat(probation.beginTrial()).isFalse();
 
-    probation.onOvertaken();
+    probation.onOvertaken(System.nanoTime());
 
     assertThat(probation.beginTrial()).isTrue();
+  }
+
+  @Test
+  void onePauseIsOneLapseHoweverManyQuestionsItHolds() {
+    long asked = System.nanoTime();
+    for (int question = 0; question < 32; question++) {
+      probation.onOvertaken(asked);
+    }
+
+    assertThat(probation.owed()).isZero();
   }
 }

@@ -43,6 +43,23 @@ class ServerTest {
   }
 
   @Test
+  void oneThatAnswersAPingIsOnlyBusy() throws InterruptedException {
+    Server busy = new Server(URI.create("https://b"));
+    busy.onSent();
+    Duration moment = Duration.ofMillis(2);
+    Thread.sleep(moment.toMillis());
+    assertThat(busy.beginPing(moment)).as("before its first reply").isFalse();
+
+    busy.onReply();
+    busy.repliedAtNanos = silent.repliedAtNanos;
+    assertThat(busy.beginPing(moment)).isTrue();
+    assertThat(busy.beginPing(moment)).as("while one is under way").isFalse();
+    busy.endPing(true);
+
+    assertThat(busy.isHeardWithin(PATIENCE)).isTrue();
+  }
+
+  @Test
   void butNotWhenAllAreSilent() {
     assertThat(silent.isFrozenBeside(List.of(silent, silent("https://b")), PATIENCE)).isFalse();
   }

@@ -9,6 +9,8 @@ import io.fabricwise.simulator.generator.MomentSurvey.Options;
 import java.util.EnumSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +19,7 @@ class MomentSurveyTest {
   private static final int MOMENTS = 8;
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void causesStayTheSameWhenEverythingTakesAHundredTimesAsLong() {
     Set<Kind> kinds = EnumSet.of(Kind.DELETED_ANNOUNCEMENT, Kind.PINNED_ROUTE, Kind.REPAIRED);
 
@@ -28,6 +31,7 @@ class MomentSurveyTest {
   }
 
   @ParameterizedTest(name = "with statements: {0}")
+  @Execution(ExecutionMode.CONCURRENT)
   @ValueSource(booleans = {true, false})
   void noAnswerAboutAnIncidentOfAnyKindIsWrong(boolean statements) {
     Set<Kind> all = EnumSet.allOf(Kind.class);
@@ -41,6 +45,7 @@ class MomentSurveyTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void aDiagnosisThatIgnoresTheEndOfTheWindowFailsTheSurvey() {
     MomentSurvey survey =
         MomentSurvey.run(

@@ -88,7 +88,10 @@ public class Extract {
     Map<String, Map<Long, Long>> weights = new TreeMap<>();
     read(file, event -> {
       switch (event.getEventType().getName()) {
-        case "jdk.ExecutionSample" -> add(weights, "cpu", event, event.getThread("sampledThread"), "", 20);
+        case "jdk.ExecutionSample" -> {
+          add(weights, "cpu", event, event.getThread("sampledThread"), "", 20);
+          addTier(weights, event);
+        }
         case "jdk.ObjectAllocationInNewTLAB", "jdk.ObjectAllocationOutsideTLAB" -> add(weights, "alloc", event, event.getThread(),
             ";new " + event.getClass("objectClass").getName().replace(";", ""), Math.max(16, event.getLong("allocationSize") >> 20));
         case "jdk.JavaMonitorEnter", "jdk.ThreadPark" -> add(weights, "lock", event, event.getThread(), "", Math.max(10, event.getDuration().toMillis()));
@@ -102,15 +105,41 @@ public class Extract {
 
   /** Weights are milliseconds, or MiB allocated. */
   static void add(Map<String, Map<Long, Long>> weights, String kind, RecordedEvent event, RecordedThread thread, String leaf, long weight) {
-    String name = thread == null ? "?" : Objects.requireNonNullElse(thread.getJavaName(), String.valueOf(thread.getOSName()));
-    StringBuilder stack = new StringBuilder(kind + "\t[" + name.replaceAll("[-#_ ]*\\d+", "") + "]");
-    for (RecordedFrame frame : event.getStackTrace() == null ? List.<RecordedFrame>of() : event.getStackTrace().getFrames().reversed()) {
-      String type = frame.getMethod().getType() == null ? "" : frame.getMethod().getType().getName();
-      if (!type.contains("$$Lambda")) {
-        stack.append(';').append(type.startsWith("io.fabricwise.") ? "fabricwise/" : "")
-            .append(type, type.lastIndexOf('.') + 1, type.length()).append('.').append(frame.getMethod().getName());
+    StringBuilder stack = new StringBuilder(kind + "\t" + name(thread));
+    frames(event).reversed().stream().map(Extract::name).filter(name -> !name.contains("$$Lambda")).forEach(name -> stack.append(';').append(name));
+    add(weights, stack + leaf, event, weight);
+  }
+
+  /** A stack of the kind "tier": the thread, what compiled the running method, that method, and what it had called in the JVM. */
+  static void addTier(Map<String, Map<Long, Long>> weights, RecordedEvent event) {
+    String called = "";
+    for (RecordedFrame frame : frames(event)) {
+      if (Set.of("Interpreted", "C1 compiled", "JIT compiled").contains(frame.getType())) {
+        add(weights, "tier\t" + name(event.getThread("sampledThread")) + ";" + frame.getType() + ";" + name(frame) + called, event, 20);
+        return;
+      } else if (!frame.getType().equals("Inlined")) {
+        called = ";" + name(frame);
       }
     }
-    weights.computeIfAbsent(stack + leaf, _ -> new TreeMap<>()).merge(event.getStartTime().getEpochSecond(), weight, Long::sum);
+  }
+
+  static void add(Map<String, Map<Long, Long>> weights, String stack, RecordedEvent event, long weight) {
+    weights.computeIfAbsent(stack, _ -> new TreeMap<>()).merge(event.getStartTime().getEpochSecond(), weight, Long::sum);
+  }
+
+  static List<RecordedFrame> frames(RecordedEvent event) {
+    return event.getStackTrace() == null ? List.of() : event.getStackTrace().getFrames();
+  }
+
+  static String name(RecordedThread thread) {
+    String name = thread == null ? "?" : Objects.requireNonNullElse(thread.getJavaName(), String.valueOf(thread.getOSName()));
+    return "[" + name.replaceAll("[-#_ ]*\\d+", "") + "]";
+  }
+
+  static String name(RecordedFrame frame) {
+    String type = frame.getMethod().getType() == null ? "" : frame.getMethod().getType().getName();
+    // A lambda's class has a dot before its address.
+    String simple = type.contains("$$Lambda") ? "$$Lambda" : type.substring(type.lastIndexOf('.') + 1);
+    return (type.startsWith("io.fabricwise.") ? "fabricwise/" : "") + simple + "." + frame.getMethod().getName();
   }
 }

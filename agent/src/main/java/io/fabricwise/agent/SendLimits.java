@@ -13,6 +13,7 @@ final class SendLimits {
 
   // What a lane may have unanswered on one link.
   static final int LEAST_WINDOW_BYTES = 16 << 10;
+  static final int LEAST_WINDOW_OF_CHANGES = 32 << 10;
   static final int IDLE_WINDOW_BYTES = 256 << 10;
   static final int MOST_WINDOW_BYTES = 4 << 20;
 
@@ -33,6 +34,10 @@ final class SendLimits {
   // How much longer than the way their frames may take. In a queue that both share, packets yield.
   static final long MOST_QUEUE_OF_PACKETS = 250 * MILLISECOND;
   static final long MOST_QUEUE_OF_COUNTS = 400 * MILLISECOND;
+  static final long MOST_QUEUE_OF_CHANGES = 600 * MILLISECOND;
+
+  /** Of a reply that is slow however little is sent, no more is put down to the way. */
+  static final long LONGEST_WAY = SECOND;
 
   /** Slow replies that end sooner were held up by a pause. */
   static final long QUEUE_STANDS_AFTER = SECOND;
@@ -48,6 +53,8 @@ final class SendLimits {
     check(FRAME_BYTES <= MOST_WINDOW_BYTES, "a frame fits a window");
     check(MOST_PATIENCE < GIVE_UP_AFTER, "another node is tried before a frame is given up");
     check(MOST_QUEUE_OF_PACKETS < MOST_QUEUE_OF_COUNTS, "packets give way before counts");
+    check(MOST_QUEUE_OF_COUNTS < MOST_QUEUE_OF_CHANGES, "counts give way before changes");
+    check(LONGEST_WAY + MOST_QUEUE_OF_CHANGES < MOST_PATIENCE, "no queue has a frame sent twice");
     check(QUEUE_STANDS_AFTER < SHED_AFTER, "a burst must not pass for overload");
   }
 

@@ -21,9 +21,9 @@ final class PlainRecord {
   private PlainRecord() {}
 
   /** The record's shape, or null if only decoding can tell whether it is valid. */
-  static @Nullable Shape shapeOf(byte[] entry) {
-    Wire.In in = new Wire.In(entry);
-    if (entry.length > RecordCodec.MAX_RECORD_BYTES
+  static @Nullable Shape shapeOf(byte[] entry, int length) {
+    Wire.In in = new Wire.In(entry, 0, length);
+    if (length > RecordCodec.MAX_RECORD_BYTES
         || Long.compareUnsigned(in.unsigned(), Op.TEMPLATE.ordinal()) > 0
         || in.leading(8) <= 0) {
       return null;

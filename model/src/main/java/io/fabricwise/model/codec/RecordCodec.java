@@ -98,13 +98,22 @@ public final class RecordCodec {
 
   /** Refuses just what {@link #decode} does, at a fraction of the cost. Gives the tuple's shape. */
   public static Shape check(byte[] entry) {
-    Shape plain = PlainRecord.shapeOf(entry);
-    return plain != null ? plain : decode(ANY_ID, entry).tuple().shape();
+    return check(entry, entry.length);
+  }
+
+  private static Shape check(byte[] entry, int length) {
+    Shape plain = PlainRecord.shapeOf(entry, length);
+    return plain != null ? plain : decode(ANY_ID, entry, 0, length).tuple().shape();
   }
 
   /** All that is asked of a record on its way in, by the agent and by the recorders alike. */
   public static void checkNew(byte[] entry) {
-    TableKeys.check(check(entry));
+    checkNew(entry, entry.length);
+  }
+
+  /** The same, for a record at the start of a buffer. */
+  public static void checkNew(byte[] entry, int length) {
+    TableKeys.check(check(entry, length));
     require(op(entry) != Op.EXPIRED, "malformed entry: unknown op");
   }
 

@@ -84,7 +84,7 @@ class RecordCodecTest {
                 "fd00::d/128"));
     byte[] whole =
         RecordCodec.encode(new StateRecord(id, 1, Op.DERIVE, route, "rule", List.of(id), null));
-    assertThat(PlainRecord.shapeOf(whole)).isEqualTo(route.shape());
+    assertThat(PlainRecord.shapeOf(whole, whole.length)).isEqualTo(route.shape());
 
     for (int change = 0; change < 256 * whole.length; change++) {
       byte[] bytes = whole.clone();

@@ -1,7 +1,6 @@
 package io.fabricwise.recorder.store;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
+import io.fabricwise.recorder.store.block.Rows;
 import com.google.protobuf.ByteString;
 
 /**
@@ -9,8 +8,6 @@ import com.google.protobuf.ByteString;
  * does not depend on how the entries were cut into batches. It finds accidents, not forgeries.
  */
 public final class StreamHash {
-  private static final HashFunction ENTRY = Hashing.farmHashFingerprint64();
-
   private StreamHash() {}
 
   /** The hash of a stream with no entries. */
@@ -25,7 +22,7 @@ public final class StreamHash {
   public static long next(long previous, byte[] bytes, int offset, int length) {
     return length > 0 && Stub.isAt(bytes, offset)
         ? Stub.read(bytes, offset, length).hash()
-        : mix(previous + ENTRY.hashBytes(bytes, offset, length).asLong());
+        : mix(previous + Rows.fingerprint(bytes, offset, offset + length));
   }
 
   private static long mix(long value) {

@@ -1,12 +1,12 @@
 package io.fabricwise.recorder.store.block;
 
-import com.google.common.hash.Hashing;
 import io.fabricwise.model.Op;
 import io.fabricwise.model.codec.Wire;
 
 /** Reads parts of an encoded state record without building the record. */
 public final class Rows {
   private static final Op[] OPS = Op.values();
+  private static final int TUPLE_START = 1 + Long.BYTES;
 
   /** Receives rows. The bytes are valid only during the call. */
   public interface Visitor {
@@ -18,6 +18,11 @@ public final class Rows {
   /** Reads the op, at the start of a row. The time comes next, and then the tuple. */
   public static Op op(Wire.In in) {
     return in.oneOf(OPS);
+  }
+
+  /** Of the well-formed row that starts at this place. */
+  public static Op opAt(byte[] bytes, int from) {
+    return OPS[bytes[from]];
   }
 
   public static long time(Wire.In in) {
@@ -47,10 +52,22 @@ public final class Rows {
     }
   }
 
-  /** A hash of the relation of the tuple at which the cursor stands. */
-  public static int relationHash(Wire.In in, byte[] bytes) {
+  /** A hash of the relation of the change that lies between these places. */
+  public static int relationHash(byte[] bytes, int from, int to) {
+    Wire.In in = new Wire.In(bytes, from + TUPLE_START, to - from - TUPLE_START);
     in.count();
     return (int) fingerprint(bytes, in.skip(in.count()), in.position());
+  }
+
+  /** The name of a change's relation and its length as one number, or 0 if they do not fit. */
+  public static long shortRelation(byte[] bytes, int from, int to) {
+    int name = from + TUPLE_START + 1;
+    if (to - name < Long.BYTES || bytes[name - 1] < 0) {
+      return 0;
+    }
+    long word = (long) RowPattern.WORDS.get(bytes, name);
+    int length = (int) word & 0xFF;
+    return length < Long.BYTES ? word & (-1L >>> (8 * (Long.BYTES - 1 - length))) : 0;
   }
 
   /** Skips a list of texts, and says how many there were. */
@@ -77,6 +94,6 @@ public final class Rows {
   }
 
   public static long fingerprint(byte[] bytes, int from, int to) {
-    return Hashing.farmHashFingerprint64().hashBytes(bytes, from, to - from).asLong();
+    return Fingerprint.of(bytes, from, to);
   }
 }

@@ -16,6 +16,7 @@ public final class BatchCheck {
   public static final long MAX_AHEAD = SECOND;
   private static final long MAX_NUMBER = 999_999_999_999_999_999L;
 
+  private final byte[] buffer = new byte[512];
   private final long clusterTime;
   private final boolean timeConfirmed;
 
@@ -35,7 +36,7 @@ public final class BatchCheck {
       checkHeader(batch);
       boolean state = batch.getKind() == Kind.KIND_STATE;
       for (long previous = batch.getBegan(); index < batch.getEntriesCount(); index++) {
-        long time = Entries.check(batch, index);
+        long time = Entries.check(batch, index, buffer);
         long reach = state ? Math.max(time, Entries.expiredThrough(batch.getEntries(index))) : time;
         if (isAhead(reach)) {
           return ahead(batch, index, reach);

@@ -26,14 +26,18 @@ public final class Entries {
   /**
    * Checks all that can be checked of one entry.
    *
+   * @param buffer takes a record that fits, which spares an array for each
    * @return its {@link #time}
    * @throws BadInputException if it is malformed
    */
-  static long check(Batch batch, int index) {
+  static long check(Batch batch, int index, byte[] buffer) {
     StreamKind kind = WireForms.kind(batch.getKind());
-    byte[] entry = batch.getEntries(index).toByteArray();
+    ByteString bytes = batch.getEntries(index);
+    byte[] entry =
+        kind == StreamKind.STATE && bytes.size() <= buffer.length ? buffer : new byte[bytes.size()];
+    bytes.copyTo(entry, 0);
     switch (kind) {
-      case STATE -> RecordCodec.checkNew(entry);
+      case STATE -> RecordCodec.checkNew(entry, bytes.size());
       case COUNTS -> CountsBlock.check(entry);
       case PACKETS -> PacketBlock.check(entry);
     }

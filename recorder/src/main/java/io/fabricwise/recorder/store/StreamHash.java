@@ -1,7 +1,7 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.recorder.store.block.Rows;
 import com.google.protobuf.ByteString;
+import io.fabricwise.recorder.store.block.Rows;
 
 /**
  * The chained hash of a stream's prefix, by which replicas tell that they hold the same bytes. It

@@ -4,6 +4,8 @@ import static io.fabricwise.agent.SendLimits.LEAST_WINDOW_OF_CHANGES;
 import static io.fabricwise.agent.SendLimits.MOST_QUEUE_OF_CHANGES;
 import static io.fabricwise.agent.SendLimits.MOST_WINDOW_BYTES;
 
+import io.fabricwise.wire.FrameReply;
+
 /**
  * How many bytes of changes one link may have unanswered, so that a backlog waits in the agent.
  * There it costs nothing, and makes the batches larger. In the recorders it outlasts their time
@@ -27,25 +29,27 @@ final class CongestionWindow {
     return awaitedMicros - wayMicros > MOST_QUEUE_OF_CHANGES ? 0 : (int) bytes;
   }
 
-  /** A refusal may come at once, however long the queue is. */
-  void onAnswered(Link.Flight flight, boolean refused, long ticks) {
+  void onAnswered(Link.Flight flight, FrameReply reply, long ticks) {
     long took = ticks - flight.sentAt;
+    boolean refused = reply.getRefusalsCount() > 0;
     if (!refused && (wayMicros == 0 || took < wayMicros)) {
       wayMicros = Math.max(1, took);
     }
-    long queued = took - wayMicros;
+    // A refusal comes at once, however long the queue is that caused it.
+    boolean turnedAway = 2 * reply.getRefusalsCount() > flight.batches.size();
+    long queued = (turnedAway ? Math.max(took, reply.getReplicaLag()) : took) - wayMicros;
     if (queued > MOST_QUEUE_OF_CHANGES) {
-      onSlow(flight, took, ticks);
+      onSlow(flight, wayMicros + queued, refused, ticks);
     } else if (!refused && 2 * flight.unansweredWithIt >= bytes) {
       long step = flight.bytes / (2 * queued < MOST_QUEUE_OF_CHANGES ? 1 : CAUTIOUS_GROWTH);
       bytes = Math.min(MOST_WINDOW_BYTES, bytes + step);
     }
   }
 
-  private void onSlow(Link.Flight flight, long took, long ticks) {
+  private void onSlow(Link.Flight flight, long took, boolean refused, long ticks) {
     if (flight.sentAt < cutAt || flight.batches.isEmpty()) {
       return;
-    } else if (bytes == LEAST_WINDOW_OF_CHANGES) {
+    } else if (bytes == LEAST_WINDOW_OF_CHANGES && !refused) {
       // Sending less has not helped, as with slow disks.
       wayMicros = Math.min(took, SendLimits.LONGEST_WAY);
     }

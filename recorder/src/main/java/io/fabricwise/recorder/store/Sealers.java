@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store;
 
+import io.fabricwise.model.StreamKind;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -38,12 +39,16 @@ final class Sealers {
   }
 
   /** No sealing goes on once this returns or throws. */
-  void sealDue() {
+  void sealDue(boolean deferringCounts) {
     Set<StoredStream> distinct = new LinkedHashSet<>();
     registry.toSeal.drainTo(distinct);
     Queue<StoredStream> due = new ConcurrentLinkedQueue<>();
     for (StoredStream stream : distinct) {
-      (stream.putsOffSealing(ROUNDS_FOR_THE_FEED) ? registry.toSeal : due).add(stream);
+      boolean waits =
+          stream.id().kind() == StreamKind.COUNTS
+              ? deferringCounts
+              : stream.putsOffSealing(ROUNDS_FOR_THE_FEED);
+      (waits ? registry.toSeal : due).add(stream);
     }
     Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     List<Thread> helping = new ArrayList<>();

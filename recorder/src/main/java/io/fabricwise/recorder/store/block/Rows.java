@@ -20,9 +20,10 @@ public final class Rows {
     return in.oneOf(OPS);
   }
 
-  /** Of the well-formed row that starts at this place. */
+  /** Of the row that starts at this place. */
   public static Op opAt(byte[] bytes, int from) {
-    return OPS[bytes[from]];
+    int ordinal = bytes[from];
+    return ordinal >= 0 && ordinal < OPS.length ? OPS[ordinal] : op(new Wire.In(bytes, from, 1));
   }
 
   public static long time(Wire.In in) {

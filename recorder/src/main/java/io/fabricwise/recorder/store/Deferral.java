@@ -28,7 +28,7 @@ final class Deferral {
   void onLook(boolean burst, long nowMicros) {
     long passed = nowMicros - lookedAt;
     lookedAt = nowMicros;
-    savedMicros = Math.clamp(savedMicros + (on ? -passed : passed / RESTS_FOR_EACH_PART), 0, LONGEST);
+    savedMicros = Math.clamp(savedMicros + (on ? -passed : passed / RESTS_FOR_EACH_PART), -LINGERS, LONGEST);
     wantedUntil = burst ? nowMicros + LINGERS : wantedUntil;
     on = nowMicros < wantedUntil && savedMicros > (on ? 0 : LINGERS);
   }

@@ -13,8 +13,8 @@ import io.fabricwise.wire.FrameReply;
  * limits: replicas are left out and must copy, and what was saved too late is sent again.
  *
  * <p>It begins small, since a thousand agents may all have a backlog. While it is in use it doubles
- * with each prompt round trip. A slow one cuts it in proportion, and a refused frame halves it.
- * See journal/decisions/a-backlog-waits-in-the-agent.md. Confined to its lane.
+ * with each prompt round trip. A slow one cuts it in proportion, and a refused frame halves it. See
+ * journal/decisions/a-backlog-waits-in-the-agent.md. Confined to its lane.
  */
 final class CongestionWindow {
   private static final int CAUTIOUS_GROWTH = 8;
@@ -23,6 +23,7 @@ final class CongestionWindow {
   private static final long REST_AFTER_A_REFUSAL = 100 * Times.MILLISECOND;
 
   private long bytes = SendLimits.LEAST_WINDOW_BYTES;
+  private long leastBytes;
   private long cutAt = Long.MIN_VALUE;
   private long restsUntil = Long.MIN_VALUE;
 
@@ -36,9 +37,12 @@ final class CongestionWindow {
     return bytes;
   }
 
-  /** Nothing more is sent behind a frame that has already been awaited for too long. */
+  /** Little more is sent behind a frame that has already been awaited for too long. */
   int usableBytes(long awaitedMicros, long ticks) {
-    return ticks < restsUntil || awaitedMicros - wayMicros() > MOST_QUEUE_OF_CHANGES ? 0 : (int) bytes;
+    if (ticks < restsUntil) {
+      return 0;
+    }
+    return (int) (awaitedMicros - wayMicros() > MOST_QUEUE_OF_CHANGES ? leastBytes : bytes);
   }
 
   /** What a reply takes with no queue. */
@@ -46,7 +50,11 @@ final class CongestionWindow {
     return Math.max(quickestMicros, unavoidableMicros);
   }
 
-  void onAnswered(Link.Flight flight, FrameReply reply, long ticks) {
+  /** {@code streams} is the link's share of the lane's, each of which may always send a little. */
+  void onAnswered(Link.Flight flight, FrameReply reply, int streams, long ticks) {
+    long forEach = (long) streams * SendLimits.LEAST_WINDOW_OF_A_STREAM;
+    leastBytes = Math.min(SendLimits.FRAME_BYTES, Math.max(LEAST_WINDOW_OF_CHANGES, forEach));
+    bytes = Math.max(bytes, leastBytes);
     long took = ticks - flight.sentAt;
     quickestMicros = Math.min(quickestMicros, took);
     if (flight.batches.isEmpty()) {
@@ -69,7 +77,7 @@ final class CongestionWindow {
       long step = flight.bytes / (2 * queued < MOST_QUEUE_OF_CHANGES ? 1 : CAUTIOUS_GROWTH);
       bytes = Math.min(MOST_WINDOW_BYTES, bytes + step);
     } else if (queued > MOST_QUEUE_OF_CHANGES && flight.sentAt >= cutAt) {
-      if (bytes == LEAST_WINDOW_OF_CHANGES) {
+      if (bytes == leastBytes) {
         unavoidableMicros = Math.min(took, SendLimits.LONGEST_WAY);
       }
       cutTo(Math.min(bytes, fitting(took)), ticks);
@@ -82,7 +90,7 @@ final class CongestionWindow {
   }
 
   private void cutTo(long fewer, long ticks) {
-    bytes = Math.max(LEAST_WINDOW_OF_CHANGES, Math.max(bytes / 4, fewer));
+    bytes = Math.max(leastBytes, Math.max(bytes / 4, fewer));
     cutAt = ticks;
   }
 }

@@ -13,6 +13,7 @@ final class SendLimits {
 
   // What a lane may have unanswered on one link.
   static final int LEAST_WINDOW_BYTES = 16 << 10;
+  static final int LEAST_WINDOW_OF_A_STREAM = 512;
   static final int LEAST_WINDOW_OF_CHANGES = 2 << 10;
   static final int IDLE_WINDOW_BYTES = 256 << 10;
   static final int MOST_WINDOW_BYTES = 4 << 20;

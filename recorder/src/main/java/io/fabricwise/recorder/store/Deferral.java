@@ -4,9 +4,10 @@ import io.fabricwise.model.Times;
 
 /**
  * Whether the work that can wait for seconds leaves its cores to a burst of questions: merging the
- * index, sealing and archiving counts, and the scrub. That is for a fifth of the time at most, so questions that
- * never end starve nothing. Changes and packets are always sealed, since their tails have no room
- * to wait. See journal/decisions/recording-by-cause.md. Written by one thread, and read by any.
+ * index, sealing and archiving counts, and the scrub. That is for a fifth of the time at most, so
+ * questions that never end starve nothing. Changes and packets are always sealed, since their tails
+ * have no room to wait. See journal/decisions/recording-by-cause.md. Written by one thread, and
+ * read by any.
  */
 final class Deferral {
   static final long LONGEST = 6 * Times.SECOND;
@@ -28,7 +29,8 @@ final class Deferral {
   void onLook(boolean burst, long nowMicros) {
     long passed = nowMicros - lookedAt;
     lookedAt = nowMicros;
-    savedMicros = Math.clamp(savedMicros + (on ? -passed : passed / RESTS_FOR_EACH_PART), -LINGERS, LONGEST);
+    savedMicros =
+        Math.clamp(savedMicros + (on ? -passed : passed / RESTS_FOR_EACH_PART), -LINGERS, LONGEST);
     wantedUntil = burst ? nowMicros + LINGERS : wantedUntil;
     on = nowMicros < wantedUntil && savedMicros > (on ? 0 : LINGERS);
   }

@@ -1,8 +1,8 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.StreamKind;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fabricwise.model.StreamKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

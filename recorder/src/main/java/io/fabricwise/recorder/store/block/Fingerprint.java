@@ -12,7 +12,6 @@ final class Fingerprint {
   private static final long K0 = 0xc3a5c85c97cb3127L;
   private static final long K1 = 0xb492b66fbe98f273L;
   private static final long K2 = 0x9ae16a3b2f90404fL;
-  private static final long SEED = 81;
   private static final int CHUNK_BYTES = 64;
 
   private Fingerprint() {}
@@ -25,8 +24,9 @@ final class Fingerprint {
 
   /** The names are those of {@code farmhashna::Hash64}. */
   private static long ofChunks(byte[] bytes, int from, int to) {
-    long x = SEED * K2 + word(bytes, from);
-    long y = SEED * K1 + 113;
+    long seed = 81;
+    long x = seed * K2 + word(bytes, from);
+    long y = seed * K1 + 113;
     long z = shiftMix(y * K2 + 113) * K2;
     long v0 = 0;
     long v1 = 0;

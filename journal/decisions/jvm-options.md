@@ -70,6 +70,7 @@ Later marking spares 0.6 cores in all, but had the only full collection, on the 
 | No speculation (`PerMethodTrapLimit=0`), four whole runs | 0.20 to 0.22 | 3.05 to 3.34 | 0.27 to 0.30 and 2.66 to 3.20 |
 
 What the compilers spare, the code spends. **Wrong guess:** that one optimizing thread had a backlog. With more it did the same work.
+Measured by a question's own CPU, [lower thresholds do gain](cold-code.md), and nodes now have them.
 
 ## The simulator
 

@@ -4,7 +4,7 @@
 The guess was that a storm is the first time that a node runs the code for its kind of fault.
 
 **Chosen.** Nodes compile a method after about a fifth as many calls as the JVM's default, in both tiers (`node.options`).
-That takes 13% off a storm's question and 22% off the first questions, for 0.09 more cores a node in the compilers. More practice questions showed no gain.
+That takes 13% off a storm's question and 22% off the first questions, for 0.09 more cores a node in the compilers and about 0.6 s in a start. More practice questions showed no gain.
 
 ## Where the time goes
 
@@ -50,6 +50,8 @@ The mean CPU of a request, in ms, in each run:
 
 The chosen node was the cheapest of the four in first questions and in storms, in each of the five runs. Its steady gain of 6% is within the noise.
 The two tiers' thresholds were lowered together, so their shares are not known. The killed node kept the defaults in these runs.
+
+**A start costs more.** `cluster up` with one empty node, on two cores of a busy machine, three times each in turn: the node took 6.4 to 6.8 s of CPU for 4.2 to 5.2, and the command 5.1 to 5.4 s for 4.1 to 4.9.
 
 [An earlier trial](jvm-options.md) of the second tier's thresholds saw nothing. It judged by a node's cores over the whole run, of which storms' questions are a few percent.
 

@@ -12,4 +12,7 @@ The stacks showed the scans: 2.3 s of CPU in sealed blocks under `summarize`, an
 
 **Fix.** A device is told from its first record only if this node has been told nothing of it.
 
+**What it gains alone.** One run each, on different machines: questions from 118 to 124 s that waited over a second fell from 536 to 102, and the p99 with a node dead from 2.5 to 1.1 s.
+A run on a slow host at cd21fa69 shows the same slow change of home from 76 to 92 s, with no node dead, as it tipped into refusing nine questions in ten.
+
 **Test.** `FeedTest.aNewHomeDoesNotRepeatAFirstStateThatAnotherHasTold`.

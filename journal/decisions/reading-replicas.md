@@ -63,7 +63,7 @@ As of f3c83a8.
 The asked node runs the diagnosis, and fetches what the feed lacks a level at a time.
 
 1. Each read goes to one replica of its device: this node if possible. One that has not answered in
-   3 ms (15 for a large batch, and up to 40 if all are slow) is hedged with the next, and is ranked last until it does answer.
+   3 ms (15 for a large batch, and up to 40 if all are slow) is [pinged](storms-at-a-fault.md#silent-or-only-busy). If it stays silent the next is asked, and it is ranked last until it does answer.
 2. A result says through when the device is complete. If that is not far enough and the device is still recording, the other replicas are asked, and the furthest counts. For any other device, or if a record is not
    there, the replica first catches up on that device from its peers and then answers again. While any node is away or behind, a mark that is over 3 s old needs [a second replica](../../docs/replication.md#beyond-one-failure).
 3. A node that is asked for records also returns the ancestors that it holds. The asker keeps whole copies of the inventory, and of other devices that write little and that proofs keep citing.
@@ -80,10 +80,10 @@ One that differs, changes or is cited is decided alone. Answers are the same wit
 A replica that could not check with its peers never says "absent": the read is `unreachable`, and
 the answer incomplete.
 
-The Java client asks the node with the fewest of its requests under way, and a node that has been answering twice as slowly gets half as many questions. But one pair keeps to one node, unless that has lately failed or has three more requests under way than another. It asks a second when the first is
-slow, and sooner if it answers nothing. It does that promptly for a tenth of its requests and
+The Java client asks the node with the fewest of its requests under way, and a node that has been answering twice as slowly gets half as many questions. But one pair keeps to one node, unless that has lately failed or has three more requests under way than another. It asks a second when the first
+answers no ping, or is very slow. It does that promptly for a tenth of its requests and
 ten more a second, and for any request after 2 s or whose node alone has been silent for 300 ms, so an overloaded cluster is not asked everything five times. A busy node turns such a second request away, and the loser is cancelled once 300 ms old. The client keeps at most 32 requests open to one node.
-Questions beyond that wait in one queue, for whichever node first has room. If a node has three under way and has answered none for 60 ms, while another has, they are offered to the others.
+Questions beyond that wait in one queue, for whichever node first has room. If a node has three under way and has answered neither them nor a ping for 60 ms, while another has, they are offered to the others.
 
 With 64 racks or more, a starting node compiles its code with up to 600 practice questions, one at a
 time, once it no longer stands by, and only while no real ones come. It rests twice as long as each took. Nothing is recorded.

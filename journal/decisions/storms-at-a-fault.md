@@ -56,6 +56,11 @@ A pause of the collector also let several questions be overtaken at once, and ea
 
 A question whose node has failed is the oldest that its next node has. The client's queues and a node's now serve by when a question was asked. Each credential still has its own queue, so a false age passes only its own requests.
 
+## A node that has just returned
+
+In one run it began to serve in the storm at the pause, and was at once given 16 questions. They took 325 ms of CPU and 2.2 s each, where its peers' took 40 ms and 0.3 s.
+The copies that it owed counted only as 16 questions ahead, and its peers had 32. They now also weigh its queue, as slowness does, so it starts with two.
+
 ## Refusals
 
 Five recorders refused 352 questions at the pause. A credential becomes a flood when one of its questions has waited 6 s, and there most had waited 5, behind other questions. That rule is unchanged.

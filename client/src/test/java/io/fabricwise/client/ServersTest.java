@@ -44,6 +44,20 @@ class ServersTest {
     assertThat(servers.all).map(each -> each.underWay.get()).containsExactly(4, 20, 20);
   }
 
+  @Test
+  void soDoesOneThatHasJustReturned() {
+    for (int failure = 0; failure < 10; failure++) {
+      servers.all.get(0).probation.onOutcome(false);
+    }
+    servers.all.forEach(each -> each.repliedAtNanos += Duration.ofHours(1).toNanos());
+
+    for (int i = 0; i < 64; i++) {
+      servers.inOrder(Duration.ofHours(1), true, null, null).get(0).onSent();
+    }
+
+    assertThat(servers.all.get(0).underWay).hasValueLessThan(3);
+  }
+
   private Server first() {
     return servers.inOrder(Duration.ofSeconds(1), true, "17 903", null).get(0);
   }

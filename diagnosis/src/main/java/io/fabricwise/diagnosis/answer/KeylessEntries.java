@@ -44,14 +44,18 @@ final class KeylessEntries {
         }
       }
     }
+    Marks history = scope.history();
     Set<Read.Select> tables = new LinkedHashSet<>(wanted);
+    tables.removeIf(history::hasOnlyKeyed);
     for (PathHistory path : scope.paths().paths()) {
       for (String device : path.switches(span.since(), span.until())) {
-        tables.add(whole(device, Relations.MEMBER, span));
+        Read.Select members = whole(device, Relations.MEMBER, span);
+        if (!history.hasOnlyKeyed(members)) {
+          tables.add(members);
+        }
       }
     }
-    Marks history = scope.history();
-    List<Read.Select> reads = tables.stream().filter(it -> !history.hasOnlyKeyed(it)).toList();
+    List<Read.Select> reads = List.copyOf(tables);
     List<Result<StateRecord>> found = reads.isEmpty() ? List.of() : history.read(reads);
     return found.stream()
         .flatMap(table -> table.items().stream())

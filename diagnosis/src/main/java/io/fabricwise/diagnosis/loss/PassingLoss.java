@@ -47,11 +47,13 @@ final class PassingLoss implements RecordedForwarding.Passing {
             .filter(it -> it.overlaps(span.since(), span.until()))
             .toList();
     sort(shown, scope, ancestry, incidents, span);
-    shown.forEach(leak -> spans(leak).add(Range.closedOpen(leak.from(), leak.to())));
-    for (Leak leak : lasting) {
-      spans(leak).remove(requireNonNull(spans(leak).rangeContaining(leak.from())));
+    if (lasting.size() < shown.size()) {
+      shown.forEach(leak -> spans(leak).add(Range.closedOpen(leak.from(), leak.to())));
+      for (Leak leak : lasting) {
+        spans(leak).remove(requireNonNull(spans(leak).rangeContaining(leak.from())));
+      }
+      passing.values().removeIf(RangeSet::isEmpty);
     }
-    passing.values().removeIf(RangeSet::isEmpty);
   }
 
   private RangeSet<Long> spans(Leak leak) {

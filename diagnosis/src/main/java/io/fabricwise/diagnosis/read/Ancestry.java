@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,20 +96,33 @@ public final class Ancestry {
   /** One link for each id, in order. */
   public List<Link> records(Collection<RecordId> ids) {
     WorkingMemory.check();
-    List<RecordId> unread = ids.stream().filter(id -> !byId.containsKey(id)).distinct().toList();
+    Set<RecordId> unread = new LinkedHashSet<>();
+    for (RecordId id : ids) {
+      if (!byId.containsKey(id)) {
+        unread.add(id);
+      }
+    }
     if (!unread.isEmpty()) {
       history
-          .records(unread)
+          .records(List.copyOf(unread))
           .forEach((id, lookup) -> byId.putIfAbsent(id, link(id.device(), lookup)));
     }
-    return ids.stream().map(id -> requireNonNull(byId.get(id))).toList();
+    List<Link> links = new ArrayList<>(ids.size());
+    for (RecordId id : ids) {
+      links.add(requireNonNull(byId.get(id)));
+    }
+    return links;
   }
 
   /** The records among some links. */
   public static List<StateRecord> found(Collection<Link> links) {
-    return links.stream()
-        .flatMap(link -> link instanceof Link.To(StateRecord to) ? Stream.of(to) : Stream.of())
-        .toList();
+    List<StateRecord> records = new ArrayList<>(links.size());
+    for (Link link : links) {
+      if (link instanceof Link.To(StateRecord record)) {
+        records.add(record);
+      }
+    }
+    return records;
   }
 
   private static Link link(String device, Lookup<StateRecord> lookup) {
@@ -132,10 +146,18 @@ public final class Ancestry {
       }
     }
     records(ids);
-    settle(citations);
-    return level.stream()
-        .map(record -> record.causes().stream().map(cause -> known(cause, record)).toList())
-        .toList();
+    if (!citations.isEmpty()) {
+      settle(citations);
+    }
+    List<List<Link>> all = new ArrayList<>(level.size());
+    for (StateRecord record : level) {
+      List<Link> links = new ArrayList<>(record.causes().size());
+      for (Cause cause : record.causes()) {
+        links.add(known(cause, record));
+      }
+      all.add(links);
+    }
+    return all;
   }
 
   /** Resolves citations, each with the record that makes it, so that they are {@link #known}. */
@@ -362,6 +384,11 @@ public final class Ancestry {
     }
     all.sort(Comparator.comparing(Node::record, StateRecord.ORDER));
     return new Proof(all.stream().map(Node::vertex).toList(), List.copyOf(missing), ambiguous);
+  }
+
+  /** Whether any record whose causes have been read may have cited another version. */
+  public boolean hasRivals() {
+    return !rivals.isEmpty();
   }
 
   /** The versions that a record may have cited instead. Its {@link #causes} must have been read. */

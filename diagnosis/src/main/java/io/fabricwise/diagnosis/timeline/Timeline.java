@@ -1,12 +1,11 @@
 package io.fabricwise.diagnosis.timeline;
 
-import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.rules.forwarding.HeaderSet;
 import io.fabricwise.rules.forwarding.HeaderSpace;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,12 +16,14 @@ public final class Timeline {
 
   private final Forwarding forwarding;
   private final List<Forwarding.Step> steps;
+  private final long[] starts;
   private final List<HeaderClass> classes;
   private final List<Outage> outages;
 
   public Timeline(Forwarding forwarding) {
     this.forwarding = forwarding;
     steps = forwarding.steps();
+    starts = steps.stream().mapToLong(Forwarding.Step::from).toArray();
     Segmenter segmenter = new Segmenter(forwarding, steps);
     classes =
         segmenter.classes().stream()
@@ -95,7 +96,7 @@ public final class Timeline {
   }
 
   private Optional<Forwarding.Step> stepAt(long time) {
-    int found = Collections.binarySearch(Lists.transform(steps, Forwarding.Step::from), time);
+    int found = Arrays.binarySearch(starts, time);
     int index = found >= 0 ? found : -found - 2;
     return index >= 0 && time < steps.get(index).to()
         ? Optional.of(steps.get(index))

@@ -2,13 +2,15 @@ package io.fabricwise.diagnosis.trace;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.Pipeline;
+import java.util.AbstractList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.RandomAccess;
 
 /**
  * What some looks found on one switch, the model. The rules treat packets the same on any switch
@@ -21,6 +23,9 @@ public final class Counterparts {
   private final List<List<Entry>> model;
   private final Map<Tuple.Key, Position> positions = new HashMap<>();
 
+  /** The same for the model's very tuples, which spares making and hashing their keys. */
+  private final IdentityHashMap<Tuple, Position> ofTuples = new IdentityHashMap<>(4);
+
   /** Takes the entries of each look. */
   public Counterparts(List<List<Entry>> model) {
     this.model = model;
@@ -29,6 +34,8 @@ public final class Counterparts {
         positions.put(model.get(look).get(entry).tuple().key(), new Position(look, entry));
       }
     }
+    model.forEach(
+        look -> look.forEach(it -> ofTuples.put(it.tuple(), positions.get(it.tuple().key()))));
   }
 
   /** Whether the same looks have found the same on another switch, ids and remarks aside. */
@@ -60,13 +67,29 @@ public final class Counterparts {
 
   /** Another switch's entries for some of the model's. Few are ever looked at, so it is a view. */
   List<Entry> of(List<Entry> used, List<List<Entry>> other) {
-    return used.isEmpty()
-        ? used
-        : Lists.transform(
-            used,
-            entry -> {
-              Position at = requireNonNull(positions.get(entry.tuple().key()));
-              return other.get(at.look).get(at.entry);
-            });
+    return used.isEmpty() ? used : new Own(used, other);
+  }
+
+  private final class Own extends AbstractList<Entry> implements RandomAccess {
+    private final List<Entry> used;
+    private final List<List<Entry>> other;
+
+    Own(List<Entry> used, List<List<Entry>> other) {
+      this.used = used;
+      this.other = other;
+    }
+
+    @Override
+    public Entry get(int index) {
+      Tuple tuple = used.get(index).tuple();
+      Position at = ofTuples.get(tuple);
+      at = at != null ? at : requireNonNull(positions.get(tuple.key()));
+      return other.get(at.look).get(at.entry);
+    }
+
+    @Override
+    public int size() {
+      return used.size();
+    }
   }
 }

@@ -50,6 +50,9 @@ public final class RivalEdits {
       if (origins.get(taken.id()) instanceof Link.To(StateRecord origin)
           && named.contains(origin.id())) {
         boolean inProof = proof.ambiguous().containsKey(taken.id());
+        if (!inProof && !ancestry.hasRivals()) {
+          continue;
+        }
         Collection<StateRecord> readings =
             inProof ? proof.ambiguous().get(taken.id()) : List.of(taken);
         for (StateRecord other : Origins.byAnyReading(ancestry, readings)) {

@@ -6,6 +6,7 @@ import io.fabricwise.model.Prefix;
 import io.fabricwise.model.packet.Header;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The packets from some addresses to others, of some protocols, on some ports. A packet of a
@@ -134,6 +135,24 @@ public record HeaderSpace(
             .map(HeaderSpace::toString)
             .toList();
     return plain.size() > MAX_DESCRIPTIONS ? List.of(toString()) : plain;
+  }
+
+  /** A trace compares and hashes these at every step, and a record's own methods are slow. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof HeaderSpace that
+            && destinations.equals(that.destinations)
+            && sources.equals(that.sources)
+            && ports.equals(that.ports)
+            && protocols.equals(that.protocols)
+            && from.equals(that.from));
+  }
+
+  @Override
+  public int hashCode() {
+    int addresses = 31 * sources.hashCode() + destinations.hashCode();
+    return 31 * (31 * (31 * addresses + protocols.hashCode()) + ports.hashCode()) + from.hashCode();
   }
 
   @Override

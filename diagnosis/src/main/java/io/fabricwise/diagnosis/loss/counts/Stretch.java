@@ -2,6 +2,8 @@ package io.fabricwise.diagnosis.loss.counts;
 
 import io.fabricwise.diagnosis.trace.Site;
 import io.fabricwise.rules.forwarding.HeaderSet;
+import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -19,7 +21,11 @@ final class Stretch {
     this.feeders = feeders;
     this.intervals = intervals;
     headers = headersAt(_ -> true);
-    drops = intervals.stream().mapToLong(counter::in).sum();
+    long sum = 0;
+    for (Interval interval : intervals) {
+      sum += counter.in(interval);
+    }
+    drops = sum;
   }
 
   long from() {
@@ -31,11 +37,13 @@ final class Stretch {
   }
 
   HeaderSet headersAt(Predicate<Site> at) {
-    return HeaderSet.of(
-        feeders.entrySet().stream()
-            .filter(feeder -> at.test(feeder.getKey()))
-            .flatMap(feeder -> feeder.getValue().parts().stream())
-            .toList());
+    List<HeaderSpace> parts = new ArrayList<>(feeders.size());
+    for (Map.Entry<Site, HeaderSet> feeder : feeders.entrySet()) {
+      if (at.test(feeder.getKey())) {
+        parts.addAll(feeder.getValue().parts());
+      }
+    }
+    return HeaderSet.of(parts);
   }
 
   /** Those that overlap {@code [from, to)} and in which the counter rose. */

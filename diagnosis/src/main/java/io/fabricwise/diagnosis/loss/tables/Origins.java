@@ -62,14 +62,18 @@ public final class Origins {
   /** The ends of these records' chains of triggers, in order, and where a chain broke off. */
   public static Known<List<StateRecord>> of(Ancestry ancestry, Collection<StateRecord> records) {
     Collection<Link> links = byRecord(ancestry, records).values();
-    List<MissingEvidence> lacks = new ArrayList<>();
+    List<MissingEvidence> lacks = new ArrayList<>(0);
+    List<StateRecord> ends = new ArrayList<>(1);
+    Set<RecordId> ids = new HashSet<>();
     for (Link link : links) {
       if (link instanceof Link.Broken(Missing missing)) {
         lacks.add(MissingEvidence.of(missing));
+      } else if (link instanceof Link.To(StateRecord end) && ids.add(end.id())) {
+        ends.add(end);
       }
     }
-    return new Known<>(
-        Ancestry.found(links).stream().distinct().sorted(StateRecord.ORDER).toList(), lacks);
+    ends.sort(StateRecord.ORDER);
+    return new Known<>(ends, lacks);
   }
 
   /** The same ends, and those that any other reading of the citations on the way would give. */
@@ -103,10 +107,12 @@ public final class Origins {
 
   /** When the first of the changes behind these records was made, if any was. */
   public static OptionalLong madeAt(Ancestry ancestry, Collection<StateRecord> records) {
-    return of(ancestry, records).value().stream()
-        .filter(Origins::isChange)
-        .mapToLong(StateRecord::time)
-        .min();
+    for (StateRecord origin : of(ancestry, records).value()) {
+      if (isChange(origin)) {
+        return OptionalLong.of(origin.time());
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /**
@@ -141,40 +147,65 @@ public final class Origins {
       Ancestry ancestry,
       Collection<StateRecord> records,
       BiConsumer<StateRecord, StateRecord> eachStep) {
-    Map<RecordId, Link> reached = new LinkedHashMap<>();
-    records.forEach(record -> reached.put(record.id(), new Link.To(record)));
-    Map<RecordId, Set<RecordId>> passed = new HashMap<>();
-    while (true) {
-      Map<RecordId, StateRecord> climbing = new LinkedHashMap<>();
-      for (Map.Entry<RecordId, Link> chain : reached.entrySet()) {
-        if (chain.getValue() instanceof Link.To(StateRecord record) && !record.causes().isEmpty()) {
-          Set<RecordId> seen = passed.computeIfAbsent(chain.getKey(), _ -> new HashSet<>());
-          if (seen.size() == Ancestry.MAX_VERTICES) {
-            chain.setValue(new Link.Broken(new Missing(record.device(), Reason.TOO_LARGE)));
-          } else if (seen.add(record.id())) {
-            climbing.put(chain.getKey(), withPossibleTriggers(record));
+    Map<RecordId, Step> steps = steps(ancestry, records);
+    Map<RecordId, Link> reached = LinkedHashMap.newLinkedHashMap(records.size());
+    for (StateRecord start : records) {
+      Set<RecordId> passed = new HashSet<>();
+      Link link = new Link.To(start);
+      while (link instanceof Link.To(StateRecord record) && !record.causes().isEmpty()) {
+        if (passed.size() == Ancestry.MAX_VERTICES) {
+          link = new Link.Broken(new Missing(record.device(), Reason.TOO_LARGE));
+        } else if (passed.add(record.id())) {
+          Step step = requireNonNull(steps.get(record.id()));
+          link = step.trigger();
+          if (link instanceof Link.To(StateRecord cause)) {
+            eachStep.accept(step.effect(), cause);
           }
+        } else {
+          break;
         }
       }
-      if (climbing.isEmpty()) {
-        return reached;
-      }
-      Iterator<List<Link>> causes = ancestry.causes(List.copyOf(climbing.values())).iterator();
-      climbing.forEach(
-          (start, effect) -> {
-            Link trigger = trigger(causes.next());
-            reached.put(start, trigger);
-            if (trigger instanceof Link.To(StateRecord cause)) {
-              eachStep.accept(effect, cause);
-            }
-          });
+      reached.put(start.id(), link);
     }
+    return reached;
+  }
+
+  private record Step(StateRecord effect, Link trigger) {}
+
+  /** Reads a level at a time. A rollout's chains soon meet, and each step is taken once. */
+  private static Map<RecordId, Step> steps(Ancestry ancestry, Collection<StateRecord> records) {
+    Map<RecordId, Step> steps = new HashMap<>();
+    Collection<StateRecord> level = records;
+    for (int depth = 0; !level.isEmpty() && depth < Ancestry.MAX_VERTICES; depth++) {
+      Map<RecordId, StateRecord> effects = new LinkedHashMap<>();
+      for (StateRecord record : level) {
+        if (!record.causes().isEmpty() && !steps.containsKey(record.id())) {
+          effects.computeIfAbsent(record.id(), _ -> withPossibleTriggers(record));
+        }
+      }
+      if (effects.isEmpty()) {
+        break;
+      }
+      Iterator<List<Link>> causes = ancestry.causes(List.copyOf(effects.values())).iterator();
+      level = new ArrayList<>(effects.size());
+      for (StateRecord effect : effects.values()) {
+        Link trigger = trigger(causes.next());
+        steps.put(effect.id(), new Step(effect, trigger));
+        if (trigger instanceof Link.To(StateRecord cause)) {
+          level.add(cause);
+        }
+      }
+    }
+    return steps;
   }
 
   /**
    * The first cause, and the last two, where a rule and its deploy stand. A count has thousands.
    */
   private static StateRecord withPossibleTriggers(StateRecord record) {
+    if (record.causes().size() <= 3) {
+      return record;
+    }
     List<Cause> causes = new ArrayList<>(record.causes());
     causes.subList(1, Math.max(1, causes.size() - 2)).clear();
     return new StateRecord(

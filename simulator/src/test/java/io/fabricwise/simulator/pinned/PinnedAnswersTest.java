@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * No answer changes, and none gets dearer, unless its commit says why. {@code -Dpinned.update}
@@ -37,6 +39,7 @@ class PinnedAnswersTest {
   private static final int MOMENTS = 3;
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void questionsLikeThoseOfOncallWithTheIndexAndSharedFindings() throws IOException {
     VirtualRun run = new VirtualRun(ScenarioReader.read(FOLDER.resolve("oncall-small.yaml")));
     Diagnoser diagnoser = new Diagnoser(following(run.history()));
@@ -53,6 +56,7 @@ class PinnedAnswersTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void generatedIncidentsFromRawRecords() throws IOException {
     compare(
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)

@@ -70,6 +70,11 @@ public final class Counterparts {
     return used.isEmpty() ? used : new Own(used, other);
   }
 
+  /** True only of what {@link #of} gives. No replay has made any of those up. */
+  static boolean areRecorded(List<Entry> entries) {
+    return entries instanceof Own;
+  }
+
   private final class Own extends AbstractList<Entry> implements RandomAccess {
     private final List<Entry> used;
     private final List<List<Entry>> other;

@@ -3,6 +3,7 @@ package io.fabricwise.diagnosis.trace;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.trace.Trace.Arrival;
 import io.fabricwise.rules.forwarding.Decision;
@@ -67,7 +68,7 @@ final class StopGraph {
 
   /** Whether a group of the last search has to be split again, with tables of this number. */
   boolean hasOutdatedRows(int source) {
-    return firstGroups.stream().anyMatch(it -> it.search == search && it.isOutOfDate(source));
+    return Iterables.any(firstGroups, it -> it.search == search && it.isOutOfDate(source));
   }
 
   /** Takes out of its row each switch whose packets a dead switch or a port further on refuses. */

@@ -19,6 +19,9 @@ import java.util.List;
  */
 public record Diversion(RecordId entry, Prefix dst, Prefix to, boolean all) {
   static List<Diversion> in(Trace trace, Prefix rack) {
+    if (trace.reached().rewrites().isEmpty()) {
+      return List.of();
+    }
     List<Decision> leaving =
         trace.reached().rewrites().stream()
             .filter(way -> rack.contains(way.part().dst()) && !rack.contains(way.leaving().dst()))

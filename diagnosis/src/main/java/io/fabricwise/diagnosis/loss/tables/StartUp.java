@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.Known;
@@ -48,8 +49,8 @@ public final class StartUp {
     String device = leak.site().device();
     if (!isForWantOfAnEntry(leak.branch())) {
       return Known.fully(false);
-    } else if (path.during(path.since(), leak.from()).stream()
-        .anyMatch(phase -> !loses(phase, leak))) {
+    } else if (Iterables.any(
+        path.during(path.since(), leak.from()), phase -> !loses(phase, leak))) {
       return Known.fully(false);
     }
     long inService = inService(leak);

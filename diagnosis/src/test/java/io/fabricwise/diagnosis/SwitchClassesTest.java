@@ -52,7 +52,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** With the index, alike spines are traced as one. No trace and no answer may show it. */
 class SwitchClassesTest {
   private static final int SPINES = 14;
-  private static final int KINDS_OF_ODDITY = 18;
+  private static final int KINDS_OF_ODDITY = 19;
   private static final Question WHY = Question.of("0", "2").during(instant(20), instant(40));
 
   private final TinyFabric fabric = new TinyFabric();
@@ -87,6 +87,31 @@ class SwitchClassesTest {
     assertThat(lookedAt)
         .filteredOn(it -> it.startsWith("spine"))
         .containsExactly("spine-0-0", "spine-0-7", "spine-1-0", "spine-1-4");
+  }
+
+  @Test
+  void aGroupThatLosesAMemberForATimeKeepsItsRows() {
+    fabric.at(25).underive("agg-0-1", member(2, "spine-1-6"), line);
+    fabric.at(30).derive("agg-0-1", member(2, "spine-1-6"), line);
+    fabric.through(60);
+
+    List<Object> indexed = sweep(indexOfAll());
+
+    assertThat(lookedAt)
+        .filteredOn(it -> it.startsWith("spine"))
+        .containsExactly("spine-0-0", "spine-1-0");
+    assertThat(indexed).isEqualTo(sweep(TableIndex.NONE));
+  }
+
+  @Test
+  void aSpineWithAnUnseenLinkIsNotLikeOneWhoseLinkIsSeen() {
+    Tuple unseen = Tuple.of("link", Map.of("peer", "agg-1-0"), Map.of("unseen", true));
+    fabric.at(5).insert("spine-0-7", unseen, Source.INVENTORY);
+    fabric.through(60);
+
+    sweep(indexOfAll());
+
+    assertThat(lookedAt).contains("spine-0-7");
   }
 
   @Test
@@ -198,7 +223,14 @@ class SwitchClassesTest {
               line);
       case 15 -> fabric.derive(far, route("pinned", rack(2), "group", "to-0"), line);
       case 16 -> addAnAgg(plane, spine);
-      default -> fabric.install(spine, 2, line);
+      case 17 -> fabric.install(spine, 2, line);
+      default -> {
+        // The group that is left replaces one that a second agg may go on using.
+        fabric.underive(near, member(2, spine), line);
+        if (random.nextBoolean()) {
+          addAnAgg(plane, "");
+        }
+      }
     }
   }
 

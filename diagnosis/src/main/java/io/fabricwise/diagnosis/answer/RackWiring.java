@@ -71,6 +71,9 @@ final class RackWiring {
    */
   static List<Answer.Unseen> unsureShare(
       Predicate<String> hasUnseenParts, PathHistory path, Branch lost, long time) {
+    if (path.flow().src().switches().equals(List.of(lost.hops().getFirst().device()))) {
+      return List.of();
+    }
     PathHistory.Phase phase = path.at(time);
     return path.flow().src().switches().stream()
         .filter(device -> !device.equals(lost.hops().getFirst().device()))

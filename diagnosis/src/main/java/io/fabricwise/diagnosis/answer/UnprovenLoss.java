@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.loss.Losses;
 import io.fabricwise.diagnosis.loss.Scope;
 import io.fabricwise.diagnosis.loss.counts.PairCounts;
@@ -18,6 +19,7 @@ import io.fabricwise.model.history.Result;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +35,8 @@ final class UnprovenLoss {
       Scope scope, LongFunction<CaveatRecords> caveatsAt, Losses losses, Spell spell) {
     long moment = spell.moment(losses.span().until());
     List<Answer.Unseen> doubts = new ArrayList<>();
-    for (Leak leak : spell.at(moment)) {
+    List<Leak> leaks = spell.at(moment);
+    for (Leak leak : leaks) {
       doubts.addAll(
           RackWiring.unsureShare(
               device -> caveatsAt.apply(moment).hasUnseenParts(device),
@@ -48,7 +51,7 @@ final class UnprovenLoss {
                 "the loss itself, since the probes that could meet it all arrive",
                 "if no probe is hashed to that path, give the probes more addresses"));
       } else if (isOneEndsGuess(scope, leak, moment)
-          && !lostByItself(scope.counts(), leak, spell.at(moment), losses.countedUntil())) {
+          && !lostByItself(scope.counts(), leak, leaks, losses.countedUntil())) {
         doubts.add(
             new Answer.Unseen(
                 device,
@@ -58,7 +61,7 @@ final class UnprovenLoss {
       }
     }
     List<Leak> uncounted =
-        spell.at(moment).stream()
+        leaks.stream()
             .filter(leak -> scope.counts().lostTo(List.of(leak), losses.countedUntil()) == 0)
             .toList();
     if (!uncounted.isEmpty()) {
@@ -74,8 +77,8 @@ final class UnprovenLoss {
             RackWiring.doubts(caveats::hasUnseenParts, leak.path(), leak.branch(), moment));
       }
     }
-    boolean observed = uncounted.size() < spell.at(moment).size();
-    doubts.addAll(unevenShares(scope, spell.at(moment), moment, observed));
+    boolean observed = uncounted.size() < leaks.size();
+    doubts.addAll(unevenShares(scope, leaks, moment, observed));
     return doubts.stream().distinct().toList();
   }
 
@@ -100,26 +103,21 @@ final class UnprovenLoss {
             .distinct()
             .filter(path -> path.at(moment).lostShare() < 1 - 1e-9)
             .toList();
-    List<Entry> members =
-        leaks.stream()
-            .filter(leak -> partial.contains(leak.path()))
-            .flatMap(leak -> leak.branch().hops().stream())
-            .flatMap(hop -> hop.entries().stream())
-            .filter(
-                entry -> entry.id() != null && entry.tuple().relation().equals(Relations.MEMBER))
-            .toList();
-    List<Read.Select> reads =
-        members.stream()
-            .map(
-                member ->
-                    Read.Select.at(
-                        requireNonNull(member.id()).device(),
-                        Relations.UNEVEN,
-                        KeyFilter.ALL.where("group", member.tuple().get("group")),
-                        moment))
-            .distinct()
-            .toList();
-    return scope.history().<StateRecord>read(reads).stream()
+    Set<Decision> hops = Sets.newIdentityHashSet();
+    Set<Read.Select> reads = new LinkedHashSet<>();
+
+    for (Leak leak : leaks) {
+      for (Decision hop :
+          partial.contains(leak.path()) ? leak.branch().hops() : List.<Decision>of()) {
+        for (Entry entry : hops.add(hop) ? hop.entries() : List.<Entry>of()) {
+          if (entry.id() != null && entry.tuple().relation().equals(Relations.MEMBER)) {
+            KeyFilter group = KeyFilter.ALL.where("group", entry.tuple().get("group"));
+            reads.add(Read.Select.at(entry.id().device(), Relations.UNEVEN, group, moment));
+          }
+        }
+      }
+    }
+    return scope.history().<StateRecord>read(List.copyOf(reads)).stream()
         .flatMap(result -> result.items().stream())
         .filter(uneven -> !(observed && isUnchecked(uneven)))
         .map(UnprovenLoss::describe)

@@ -25,8 +25,10 @@ final class WiringClasses {
   private record WiringClass(
       long[] versions, long[] since, List<@Nullable List<List<Entry>>> held) {}
 
-  /** By the looks, which name the first switch. */
-  private final ClassCache<List<Probe>, WiringClass> classes;
+  /** The looks name the first switch. A group that has lost a member for a time is another. */
+  private record Group(List<Probe> looks, int size) {}
+
+  private final ClassCache<Group, WiringClass> classes;
 
   WiringClasses(Budget budget) {
     classes = new ClassCache<>(budget);
@@ -35,7 +37,7 @@ final class WiringClasses {
   /** See {@link TableIndex.Device#wiredAlike}. */
   List<@Nullable List<List<Entry>>> of(
       List<TableIndex.@Nullable Device> switches, List<Probe> looks, long since) {
-    WiringClass known = classes.get(looks);
+    WiringClass known = classes.get(new Group(looks, switches.size()));
     if (known == null || !isOf(known, switches)) {
       known = find(switches, looks);
     }
@@ -79,7 +81,7 @@ final class WiringClasses {
         found.held.add(null);
       }
     }
-    classes.put(looks, found, bytes);
+    classes.put(new Group(looks, size), found, bytes);
     return found;
   }
 }

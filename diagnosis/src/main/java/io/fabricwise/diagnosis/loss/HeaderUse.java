@@ -264,7 +264,17 @@ final class HeaderUse {
   private boolean sparesSome(Branch filter, Timeline timeline, HeaderSpace among, long time) {
     HeaderSpace covered = covered(filter, among);
     String device = filter.last().device();
-    return timeline.lostAt(time).stream().anyMatch(it -> it.site().equals(filter.site()))
+    boolean isThere = false;
+    for (Branch branch : timeline.lostAt(time)) {
+      if (branch.site().equals(filter.site())) {
+        if (branch.last().share() == 1 && branch.last().part().equals(covered)) {
+          // The trace has shown it.
+          return false;
+        }
+        isThere = true;
+      }
+    }
+    return isThere
         && spares.computeIfAbsent(
             List.of(device, covered, time), _ -> !timeline.blocksAll(device, covered, time));
   }

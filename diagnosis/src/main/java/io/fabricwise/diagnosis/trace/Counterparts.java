@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.trace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.Pipeline;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.RandomAccess;
 
 /**
@@ -60,9 +62,12 @@ public final class Counterparts {
     return true;
   }
 
+  /** One remark counts, so that a model shows whether any of its class takes an unseen link. */
   static boolean areAlike(Tuple one, Tuple other) {
     return one.equals(other)
-        || (one.key().equals(other.key()) && Pipeline.standard().forwardsAlike(one, other));
+        || (one.key().equals(other.key())
+            && Pipeline.standard().forwardsAlike(one, other)
+            && Objects.equals(one.find(Relations.UNSEEN), other.find(Relations.UNSEEN)));
   }
 
   /** Another switch's entries for some of the model's. Few are ever looked at, so it is a view. */
@@ -73,6 +78,11 @@ public final class Counterparts {
   /** True only of what {@link #of} gives. No replay has made any of those up. */
   static boolean areRecorded(List<Entry> entries) {
     return entries instanceof Own;
+  }
+
+  /** The model's entries for what {@link #of} gives, and any others as they are. */
+  static List<Entry> ofTheModel(List<Entry> entries) {
+    return entries instanceof Own own ? ofTheModel(own.used) : entries;
   }
 
   private final class Own extends AbstractList<Entry> implements RandomAccess {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSet;
 import io.fabricwise.rules.forwarding.Decision;
 import io.fabricwise.rules.forwarding.HeaderSpace;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class EcmpGroup {
 
   final ImmutableSet<String> names;
   final Stop model;
+
+  /** Other groups for the same headers, whose common switches may still be in rows. */
+  final List<EcmpGroup> overlapping = new ArrayList<>(0);
 
   /** False if the switches have to be decided one by one. */
   boolean mayHaveRows;

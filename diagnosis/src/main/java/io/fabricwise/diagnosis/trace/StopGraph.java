@@ -11,6 +11,7 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Location;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,26 @@ final class StopGraph {
   void beginSearch() {
     search++;
     hasBrokenRow = false;
+  }
+
+  /**
+   * Whether this search has yet to go through a group. An arrival has one stop, whichever group
+   * sends it. So groups that are reached together give up their common switches, but one that only
+   * replaces another, as when a link flaps, keeps its rows.
+   */
+  boolean reach(EcmpGroup group) {
+    if (group.search == search) {
+      return false;
+    }
+    for (EcmpGroup other : List.copyOf(group.overlapping)) {
+      if (other.search == search) {
+        Sets.intersection(group.names, other.names).forEach(this::switchOf);
+        group.overlapping.remove(other);
+        other.overlapping.remove(group);
+      }
+    }
+    group.search = search;
+    return true;
   }
 
   boolean hasBrokenRow() {
@@ -165,10 +186,11 @@ final class StopGraph {
     EcmpGroup group = new EcmpGroup(distinct, model, groups.size() < MAX_GROUPS_WITH_ROWS);
     groups.put(members, group);
     if (group.mayHaveRows) {
-      // An arrival has one stop, whichever group sends it.
       for (EcmpGroup other : firstGroups) {
-        if (other.headers().equals(group.headers())) {
-          Sets.intersection(distinct, other.names).forEach(this::switchOf);
+        if (other.headers().equals(group.headers())
+            && !Collections.disjoint(distinct, other.names)) {
+          other.overlapping.add(group);
+          group.overlapping.add(other);
         }
       }
       firstGroups.add(group);

@@ -44,22 +44,6 @@ public final class SwitchClass {
     return new SwitchClass(model, switches, left);
   }
 
-  /** Whether any entry of the members from one place up to another passes a test. */
-  boolean anyHolds(int from, int to, Predicate<Entry> test) {
-    for (int place = from; place < to; place++) {
-      List<List<Entry>> own = requireNonNull(held.get(place));
-      for (int look = 0; look < own.size(); look++) {
-        List<Entry> found = own.get(look);
-        for (int i = 0; i < found.size(); i++) {
-          if (test.test(found.get(i))) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
   /** A member's decisions, with its own entries in them. */
   List<Decision> decisionsOf(int place, List<Decision> ofTheModel) {
     List<List<Entry>> own = requireNonNull(held.get(place));

@@ -8,9 +8,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /** One pair's counts over {@code [from, to)}, summed over the switches that were asked. */
 final class Interval {
@@ -67,14 +68,18 @@ final class Interval {
   }
 
   long dropped(Counter counter) {
-    return byCounter.getOrDefault(counter, 0L);
+    return drops.isEmpty() ? 0 : byCounter.getOrDefault(counter, 0L);
   }
 
   /** The drops on the counters of these leaks, each counter once. */
-  long droppedAt(Stream<Leak> leaks) {
-    return dropped == 0
-        ? 0
-        : leaks.map(leak -> Counter.of(leak.site())).distinct().mapToLong(this::dropped).sum();
+  long droppedAt(Iterable<Leak> leaks) {
+    long packets = 0;
+    Set<Counter> seen = new HashSet<>();
+    for (Leak leak : dropped == 0 ? List.<Leak>of() : leaks) {
+      Counter counter = Counter.of(leak.site());
+      packets += seen.add(counter) ? dropped(counter) : 0;
+    }
+    return packets;
   }
 
   /** Those of some intervals, which are in order, that overlap {@code [since, until)}. */

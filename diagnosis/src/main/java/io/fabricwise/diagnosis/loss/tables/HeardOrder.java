@@ -21,10 +21,10 @@ public final class HeardOrder {
   public static boolean mayExplain(Marks history, Ancestry ancestry, Spell spell) {
     List<StateRecord> first = spell.leaks().getFirst().begunBy();
     List<StateRecord> last = spell.last().endedBy();
-    if (first.isEmpty()
-        || last.isEmpty()
-        || spell.ended() - spell.began() > Durations.TRANSIENT
+    if (spell.ended() - spell.began() > Durations.TRANSIENT
         || !spell.leaks().stream().allMatch(leak -> Leak.mayBeRerouting(leak.site().outcome()))
+        || first.isEmpty()
+        || last.isEmpty()
         || !isWatchedFromOutside(history, spell.last().site().device(), spell.began())) {
       return false;
     }

@@ -3,6 +3,7 @@ package io.fabricwise.diagnosis.trace;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.trace.Trace.Arrival;
 import io.fabricwise.rules.forwarding.Decision;
@@ -10,6 +11,7 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
 import io.fabricwise.rules.forwarding.Location;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,13 +63,33 @@ final class StopGraph {
     hasBrokenRow = false;
   }
 
+  /**
+   * Whether this search has yet to go through a group. An arrival has one stop, whichever group
+   * sends it. So groups that are reached together give up their common switches, but one that only
+   * replaces another, as when a link flaps, keeps its rows.
+   */
+  boolean reach(EcmpGroup group) {
+    if (group.search == search) {
+      return false;
+    }
+    for (EcmpGroup other : List.copyOf(group.overlapping)) {
+      if (other.search == search) {
+        Sets.intersection(group.names, other.names).forEach(this::switchOf);
+        group.overlapping.remove(other);
+        other.overlapping.remove(group);
+      }
+    }
+    group.search = search;
+    return true;
+  }
+
   boolean hasBrokenRow() {
     return hasBrokenRow;
   }
 
   /** Whether a group of the last search has to be split again, with tables of this number. */
   boolean hasOutdatedRows(int source) {
-    return firstGroups.stream().anyMatch(it -> it.search == search && it.isOutOfDate(source));
+    return Iterables.any(firstGroups, it -> it.search == search && it.isOutOfDate(source));
   }
 
   /** Takes out of its row each switch whose packets a dead switch or a port further on refuses. */
@@ -164,10 +186,11 @@ final class StopGraph {
     EcmpGroup group = new EcmpGroup(distinct, model, groups.size() < MAX_GROUPS_WITH_ROWS);
     groups.put(members, group);
     if (group.mayHaveRows) {
-      // An arrival has one stop, whichever group sends it.
       for (EcmpGroup other : firstGroups) {
-        if (other.headers().equals(group.headers())) {
-          Sets.intersection(distinct, other.names).forEach(this::switchOf);
+        if (other.headers().equals(group.headers())
+            && !Collections.disjoint(distinct, other.names)) {
+          other.overlapping.add(group);
+          group.overlapping.add(other);
         }
       }
       firstGroups.add(group);

@@ -49,7 +49,8 @@ class ServersTest {
     for (int failure = 0; failure < 10; failure++) {
       servers.all.get(0).probation.onOutcome(false);
     }
-    servers.all.forEach(each -> each.repliedAtNanos += Duration.ofHours(1).toNanos());
+    servers.all.forEach(
+        each -> each.repliedAtNanos = System.nanoTime() + Duration.ofHours(1).toNanos());
 
     for (int i = 0; i < 64; i++) {
       servers.inOrder(Duration.ofHours(1), true, null, null).get(0).onSent();

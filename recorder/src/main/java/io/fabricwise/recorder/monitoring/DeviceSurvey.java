@@ -66,7 +66,13 @@ public final class DeviceSurvey implements Runnable {
   private Map<StreamId, Long> lengthsOf(List<String> devices) {
     return devices.stream()
         .flatMap(device -> store.streamsOf(device).stream())
-        .collect(toMap(StreamLog::id, log -> log.confirmed().length()));
+        .collect(toMap(DeviceSurvey::countedUnder, log -> log.confirmed().length(), Long::sum));
+  }
+
+  /** A device's streams of changes are counted together, since they are never freed. */
+  private static StreamId countedUnder(StreamLog log) {
+    StreamId id = log.id();
+    return id.kind() == StreamKind.STATE ? new StreamId(id.device(), 0, id.kind()) : id;
   }
 
   private void countEntries(List<String> devices) {

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.query;
 
+import java.util.function.Predicate;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
@@ -43,7 +44,7 @@ public final class Withheld {
   private volatile long releases;
 
   // Guarded by this.
-  private Map<StreamId, Roaring64NavigableMap> seqs = Map.of();
+  private Predicate<RecordId> withheld = _ -> false;
   private Map<String, Taken> taken = Map.of();
   private boolean decided;
   private long changedAtNanos;
@@ -54,8 +55,8 @@ public final class Withheld {
 
   /** Withholds these, in place of any others. */
   public synchronized void hold(
-      Map<StreamId, Roaring64NavigableMap> records, Map<String, Taken> floors, boolean isDecided) {
-    seqs = records;
+      Predicate<RecordId> records, Map<String, Taken> floors, boolean isDecided) {
+    withheld = records;
     taken = floors;
     decided = isDecided;
     empty = false;
@@ -66,7 +67,7 @@ public final class Withheld {
   public synchronized void release() {
     if (!empty) {
       forgetCaches.run();
-      seqs = Map.of();
+      withheld = _ -> false;
       taken = Map.of();
       releases++;
       empty = true;
@@ -122,17 +123,12 @@ public final class Withheld {
     }
   }
 
-  private boolean has(RecordId id) {
-    Roaring64NavigableMap some = seqs.get(id.stream());
-    return some != null && some.contains(id.seq());
-  }
-
   private Map<RecordId, Lookup<StateRecord>> withoutRecords(
       Map<RecordId, Lookup<StateRecord>> found) {
     Map<RecordId, Lookup<StateRecord>> shown = new LinkedHashMap<>(found);
     shown.replaceAll(
         (id, lookup) ->
-            lookup instanceof Lookup.Found && has(id)
+            lookup instanceof Lookup.Found && withheld.test(id)
                 ? new Lookup.Missing<>(decided ? Reason.EXPIRED : Reason.UNREACHABLE)
                 : lookup);
     return shown;
@@ -154,7 +150,7 @@ public final class Withheld {
     if (!select.withRemoved() || select.since() == 0 || select.since() >= next.floor()) {
       return result;
     }
-    List<T> left = result.items().stream().filter(each -> !has(((StateRecord) each).id())).toList();
+    List<T> left = result.items().stream().filter(each -> !withheld.test(((StateRecord) each).id())).toList();
     if (left.size() == result.items().size()) {
       return result;
     }

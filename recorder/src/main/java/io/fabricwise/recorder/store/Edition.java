@@ -36,6 +36,10 @@ final class Edition {
     heldUntilNanos = System.nanoTime() + HOLD.toNanos();
   }
 
+  synchronized boolean isHeld() {
+    return heldUntilNanos - System.nanoTime() > 0;
+  }
+
   synchronized void release() {
     heldUntilNanos = System.nanoTime();
     notifyAll();

@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store;
 
+import io.fabricwise.model.codec.Wire;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Expired;
@@ -62,6 +64,12 @@ final class GapSummary {
       return new Event(id, time, kind, from, Math.max(to, later.to), expired);
     }
 
+    Coverage.Edge edge() {
+      return kind == null
+          ? Coverage.Edge.restated(id.incarnation(), time)
+          : new Coverage.Edge(id.incarnation(), kind, from, to);
+    }
+
     StateRecord record() {
       if (expired) {
         return new Expired(id, id.seq(), time, to, "").recordsAfter(from - 1).getFirst();
@@ -79,8 +87,68 @@ final class GapSummary {
    *     first. Each has the id of its first record
    */
   record View(
-      List<StateRecord> edges, Map<StreamKind, List<Coverage.Hole>> holes, List<Event> leftOut) {
+      List<Coverage.Edge> edges, Map<StreamKind, List<Coverage.Hole>> holes, List<Event> leftOut) {
     private static final View NONE = new View(List.of(), Map.of(), List.of());
+    private static final StreamKind[] KINDS = StreamKind.values();
+
+    /** Times are written as differences, the first of them from the incarnation's beginning. */
+    byte[] toBytes(long began) {
+      Wire.Out out = new Wire.Out();
+      out.unsigned(edges.size());
+      for (Coverage.Edge edge : edges) {
+        out.unsigned(edge.isGap() ? 1 : 0);
+        writeSpan(out, began, edge.from(), edge.to());
+      }
+      out.unsigned(holes.size());
+      holes.forEach(
+          (kind, each) -> {
+            out.unsigned(kind.ordinal());
+            out.unsigned(each.size());
+            each.forEach(hole -> writeSpan(out, began, hole.from(), hole.to()));
+          });
+      out.unsigned(leftOut.size());
+      for (Event stretch : leftOut) {
+        out.unsigned(stretch.id().seq());
+        out.signed(stretch.time() - began);
+        out.unsigned(requireNonNull(stretch.kind()).ordinal());
+        writeSpan(out, began, stretch.from(), stretch.to());
+      }
+      return out.toBytes();
+    }
+
+    private static void writeSpan(Wire.Out out, long began, long from, long to) {
+      out.signed(from - began);
+      out.signed(to - from);
+    }
+
+    static View read(Wire.In in, String device, long incarnation, long began) {
+      List<Coverage.Edge> edges = new ArrayList<>(2);
+      for (int left = in.count(); left > 0; left--) {
+        StreamKind gapIn = in.unsigned() == 0 ? null : StreamKind.STATE;
+        long from = began + in.signed();
+        edges.add(new Coverage.Edge(incarnation, gapIn, from, from + in.signed()));
+      }
+      int kinds = in.count();
+      Map<StreamKind, List<Coverage.Hole>> holes =
+          kinds == 0 ? Map.of() : new EnumMap<>(StreamKind.class);
+      for (; kinds > 0; kinds--) {
+        List<Coverage.Hole> each = new ArrayList<>();
+        holes.put(in.oneOf(KINDS), each);
+        for (int left = in.count(); left > 0; left--) {
+          long from = began + in.signed();
+          each.add(new Coverage.Hole(from, from + in.signed(), Reason.GAP));
+        }
+      }
+      List<Event> leftOut = new ArrayList<>(0);
+      for (int left = in.count(); left > 0; left--) {
+        RecordId id = new RecordId(device, incarnation, in.unsigned());
+        long time = began + in.signed();
+        StreamKind kind = in.oneOf(KINDS);
+        long from = began + in.signed();
+        leftOut.add(new Event(id, time, kind, from, from + in.signed(), true));
+      }
+      return new View(edges, holes, leftOut);
+    }
   }
 
   private final Map<StreamKind, List<Coverage.Hole>> holes = new EnumMap<>(StreamKind.class);
@@ -179,7 +247,10 @@ final class GapSummary {
     return last == null
         ? View.NONE
         : new View(
-            recordsOf(firstGap, firstRestated, openGap),
+            Stream.of(firstGap, firstRestated, openGap)
+                .filter(Objects::nonNull)
+                .map(Event::edge)
+                .toList(),
             holes.isEmpty() ? Map.of() : holes,
             leftOut);
   }

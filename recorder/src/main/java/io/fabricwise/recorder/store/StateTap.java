@@ -15,7 +15,7 @@ public final class StateTap {
     NONE,
     /** The last incarnation has more records, or a later mark. */
     GREW,
-    /** An incarnation has come or gone, an earlier one has grown, or a sweep has begun. */
+    /** An incarnation has come, gone or been paged, an earlier one has grown, or a sweep has begun. */
     OTHER
   }
 
@@ -35,7 +35,7 @@ public final class StateTap {
   @SuppressWarnings("ReferenceEquality") // Each of these is replaced when it changes.
   public Change look() {
     int latest = registry.listing();
-    List<StoredStream> all = latest == listing ? listed : registry.of(device);
+    List<StoredStream> all = latest == listing ? listed : registry.resident(device);
     listing = latest;
     boolean other = all != listed;
     if (other) {
@@ -80,7 +80,7 @@ public final class StateTap {
         : streams[streams.length - 1].withView(view -> StateScan.firstSince(view, time));
   }
 
-  /** Visits confirmed records. False if they cannot all be read. */
+  /** Visits confirmed records. False if they cannot all be read, or have been paged out. */
   public boolean visit(long incarnation, long firstSeq, long lastSeq, Rows.Visitor visitor) {
     for (StoredStream stream : streams) {
       if (stream.id().incarnation() == incarnation) {

@@ -34,17 +34,16 @@ public final class SweptCopies {
     this.housekeeper = housekeeper;
   }
 
+  /** One that is mixed, or has yet to be compared, is never paged out. */
   private List<StoredStream> stateOf(String device) {
-    return registry.of(device).stream()
+    return registry.resident(device).stream()
         .filter(stream -> stream.id().kind() == StreamKind.STATE)
         .toList();
   }
 
   public Taken taken(String device) {
-    return stateOf(device).stream()
-        .map(stream -> stream.swept().level())
-        .map(level -> new Taken(level.time(), level.forgotten()))
-        .reduce(Taken.NOTHING, Taken::plus);
+    SweptFloor.Level level = registry.device(device).swept();
+    return new Taken(level.time(), level.forgotten());
   }
 
   /** Whether it may show a removed entry as live, as {@link SweptFloor} explains. */
@@ -61,7 +60,9 @@ public final class SweptCopies {
     if (stream == null || isMixed(id.device())) {
       return Optional.empty();
     }
-    stream.edition.hold();
+    try (var _ = stream.pin()) {
+      stream.edition.hold();
+    }
     long edition = stream.edition.number();
     StreamLog.Suffix suffix = stream.read(fromSeq, toSeq, maxBytes);
     StatePage page = new StatePage(suffix, stream.swept().level().time() == 0 ? 0 : edition);
@@ -74,11 +75,11 @@ public final class SweptCopies {
 
   /** Leaves what is dated before a time to the other replicas, until this is called with 0. */
   public void leaveToPeers(String device, long datedBefore) {
-    stateOf(device).forEach(stream -> stream.swept().outdatedBefore = datedBefore);
+    registry.outdatedBefore.compute(device, (_, _) -> datedBefore == 0 ? null : datedBefore);
   }
 
   public List<String> toCompare() {
-    return registry.all().stream()
+    return registry.resident().stream()
         .filter(stream -> stream.swept().needsComparing())
         .map(stream -> stream.id().device())
         .distinct()
@@ -98,7 +99,7 @@ public final class SweptCopies {
 
   /** The seqs of the stubs in each of the device's streams. */
   public Map<StreamId, Roaring64NavigableMap> stubs(String device) throws IOException {
-    return stubsOf(stateOf(device));
+    return stubsOf(registry.device(device).state());
   }
 
   /** Likewise in one stream, if it is here. */
@@ -107,7 +108,7 @@ public final class SweptCopies {
     return stubsOf(stream == null ? List.of() : List.of(stream));
   }
 
-  private static Map<StreamId, Roaring64NavigableMap> stubsOf(List<StoredStream> streams)
+  private static Map<StreamId, Roaring64NavigableMap> stubsOf(Iterable<StoredStream> streams)
       throws IOException {
     Map<StreamId, Roaring64NavigableMap> stubs = new TreeMap<>();
     for (StoredStream stream : streams) {

@@ -20,6 +20,10 @@ final class SweptFloor {
   /** The state before {@code time} is incomplete, unless that is 0. */
   record Level(long time, Forgotten forgotten) {
     static final Level NONE = new Level(0, Forgotten.NOTHING);
+
+    Level plus(Level other) {
+      return new Level(Math.max(time, other.time), forgotten.plus(other.forgotten));
+    }
   }
 
   private final BlockStore blockStore;
@@ -35,9 +39,6 @@ final class SweptFloor {
   /** Release 0.1.0 mixed copies without noting it. */
   private volatile boolean neverCompared;
 
-  /** The peers may have swept what is dated before this, in a sweep that this copy has missed. */
-  volatile long outdatedBefore;
-
   SweptFloor(BlockStore blockStore, int stream) {
     this.blockStore = blockStore;
     this.stream = stream;
@@ -48,8 +49,7 @@ final class SweptFloor {
   }
 
   synchronized void raiseTo(Stub stub) {
-    level =
-        new Level(Math.max(level.time(), stub.floor()), level.forgotten().plus(stub.forgotten()));
+    level = level.plus(new Level(stub.floor(), stub.forgotten()));
   }
 
   synchronized void noteCopy() {

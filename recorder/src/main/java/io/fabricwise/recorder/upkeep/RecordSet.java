@@ -1,5 +1,9 @@
 package io.fabricwise.recorder.upkeep;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Maps;
+import java.util.function.BiConsumer;
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.hash.Hashing;
@@ -18,14 +22,23 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Ids of state records, as a bitmap of seqs for each stream. For one thread. */
 final class RecordSet {
-  private final SortedMap<String, SortedMap<Long, Roaring64NavigableMap>> byDevice =
-      new TreeMap<>();
+  private final SortedMap<String, DeviceRecords> byDevice = new TreeMap<>();
 
-  /** The stream's seqs, which the caller may change. */
+  private DeviceRecords part(String device) {
+    return byDevice.computeIfAbsent(device, _ -> new DeviceRecords());
+  }
+
+  /** The stream's seqs, which the caller may change until it next passes this set another. */
   Roaring64NavigableMap seqs(StreamId stream) {
-    return byDevice
-        .computeIfAbsent(stream.device(), _ -> new TreeMap<>())
+    return part(stream.device())
+        .open()
         .computeIfAbsent(stream.incarnation(), _ -> new Roaring64NavigableMap());
+  }
+
+  /** It changes nothing, so any thread may ask of a set that nobody changes. */
+  boolean contains(RecordId id) {
+    DeviceRecords part = byDevice.get(id.device());
+    return part != null && part.contains(id.incarnation(), id.seq());
   }
 
   void add(RecordId id) {
@@ -47,33 +60,48 @@ final class RecordSet {
 
   /** Adds the last record of each of the other's streams. */
   void addLastOf(RecordSet other) {
-    other.streams().forEach((stream, more) -> seqs(stream).addLong(more.last()));
+    combine(other, (stream, more) -> seqs(stream).addLong(more.last()));
   }
 
   boolean containsAll(RecordSet other) {
     return other.of(other.devices()).take(this).size() == other.size();
   }
 
-  /** The streams that have any. */
+  /** The streams that have any. For a set of some devices; not to be changed. */
   SortedMap<StreamId, Roaring64NavigableMap> streams() {
     SortedMap<StreamId, Roaring64NavigableMap> streams = new TreeMap<>();
-    byDevice.forEach(
-        (device, lives) ->
-            lives.forEach(
-                (incarnation, seqs) -> {
-                  if (!seqs.isEmpty()) {
-                    streams.put(new StreamId(device, incarnation, StreamKind.STATE), seqs);
-                  }
-                }));
+    forEach(streams::put);
     return streams;
   }
 
+  /** Likewise, for a set of any size. */
+  void forEach(BiConsumer<StreamId, Roaring64NavigableMap> visitor) {
+    byDevice.forEach((device, part) -> visit(device, part, visitor));
+  }
+
+  private static void visit(
+      String device, DeviceRecords part, BiConsumer<StreamId, Roaring64NavigableMap> visitor) {
+    part.read()
+        .forEach(
+            (incarnation, seqs) ->
+                visitor.accept(new StreamId(device, incarnation, StreamKind.STATE), seqs));
+  }
+
+  /** Visits the other's streams, and packs each of its devices here afterwards. */
+  private void combine(RecordSet other, BiConsumer<StreamId, Roaring64NavigableMap> visitor) {
+    other.byDevice.forEach(
+        (device, part) -> {
+          visit(device, part, visitor);
+          part(device).pack();
+        });
+  }
+
   Collection<String> devices() {
-    return streams().keySet().stream().map(StreamId::device).distinct().toList();
+    return List.copyOf(toJson().keySet());
   }
 
   long size() {
-    return streams().values().stream().mapToLong(Roaring64NavigableMap::getLongCardinality).sum();
+    return byDevice.values().stream().mapToLong(DeviceRecords::size).sum();
   }
 
   long fingerprint() throws IOException {
@@ -81,59 +109,49 @@ final class RecordSet {
   }
 
   void addAll(RecordSet other) {
-    other.streams().forEach((stream, more) -> seqs(stream).or(more));
+    combine(other, (stream, more) -> seqs(stream).or(more));
   }
 
   /** Removes those of the other's records that are here, and returns them. */
   RecordSet take(RecordSet other) {
     RecordSet taken = new RecordSet();
-    other
-        .streams()
-        .forEach(
-            (stream, wanted) -> {
-              Roaring64NavigableMap both = taken.seqs(stream);
-              both.or(wanted);
-              both.and(seqs(stream));
-              seqs(stream).andNot(both);
-            });
+    other.byDevice.forEach(
+        (device, part) -> {
+          visit(
+              device,
+              part,
+              (stream, wanted) -> {
+                Roaring64NavigableMap both = taken.seqs(stream);
+                both.or(wanted);
+                both.and(seqs(stream));
+                seqs(stream).andNot(both);
+              });
+          part(device).pack();
+          taken.part(device).pack();
+        });
     return taken;
   }
 
   /** A copy of the part that belongs to these devices. Several threads may take one at a time. */
   synchronized RecordSet of(Collection<String> devices) {
-    RecordSet part = new RecordSet();
-    for (String device : devices) {
-      byDevice
-          .getOrDefault(device, Collections.emptySortedMap())
-          .forEach(
-              (incarnation, seqs) ->
-                  part.seqs(new StreamId(device, incarnation, StreamKind.STATE)).or(seqs));
-    }
-    return part;
+    RecordSet shared = new RecordSet();
+    devices.stream()
+        .filter(byDevice::containsKey)
+        .forEach(device -> shared.byDevice.put(device, part(device)));
+    RecordSet copy = new RecordSet();
+    copy.addAll(shared);
+    return copy;
   }
 
   @JsonValue
-  Map<String, Map<Long, byte[]>> toJson() throws IOException {
-    Map<String, Map<Long, byte[]>> json = new TreeMap<>();
-    for (Map.Entry<StreamId, Roaring64NavigableMap> stream : streams().entrySet()) {
-      ByteArrayDataOutput out = ByteStreams.newDataOutput();
-      stream.getValue().runOptimize();
-      stream.getValue().serializePortable(out);
-      json.computeIfAbsent(stream.getKey().device(), _ -> new TreeMap<>())
-          .put(stream.getKey().incarnation(), out.toByteArray());
-    }
-    return json;
+  Map<String, DeviceRecords> toJson() {
+    return Maps.filterValues(byDevice, part -> !part.isEmpty());
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static RecordSet fromJson(Map<String, Map<Long, byte[]>> json) throws IOException {
+  static RecordSet fromJson(Map<String, DeviceRecords> json) {
     RecordSet set = new RecordSet();
-    for (Map.Entry<String, Map<Long, byte[]>> device : json.entrySet()) {
-      for (Map.Entry<Long, byte[]> life : device.getValue().entrySet()) {
-        set.seqs(new StreamId(device.getKey(), life.getKey(), StreamKind.STATE))
-            .deserializePortable(ByteStreams.newDataInput(life.getValue()));
-      }
-    }
+    json.forEach((device, part) -> set.byDevice.put(device, requireNonNull(part)));
     return set;
   }
 }

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.store.blockstore;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -228,17 +229,23 @@ public final class BlockStore implements AutoCloseable {
   }
 
   public List<byte[]> all(Key.Type type) {
-    return call(
+    List<byte[]> values = new ArrayList<>();
+    forEach(type, values::add);
+    return values;
+  }
+
+  public void forEach(Key.Type type, Consumer<byte[]> visitor) {
+    call(
+        Kind.UNREADABLE,
         () -> {
-          List<byte[]> values = new ArrayList<>();
           try (RocksIterator each = db.newIterator(section(type))) {
             each.seek(new Key(type, 0, 0).bytes());
             for (; each.isValid() && each.key()[0] == type.ordinal(); each.next()) {
-              values.add(each.value());
+              visitor.accept(each.value());
             }
             each.status();
           }
-          return values;
+          return true;
         });
   }
 

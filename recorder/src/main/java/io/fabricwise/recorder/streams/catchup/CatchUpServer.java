@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import io.fabricwise.recorder.streams.replica.SettledPast;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.SealedBlocks;
 import io.fabricwise.recorder.store.StreamLog;
@@ -60,18 +61,28 @@ public final class CatchUpServer {
             .setFloor(term.floor())
             .addAllProbation(term.onProbationIn(survey.getShardsList()));
     for (String device : survey.getDevicesList()) {
-      replica.logsOf(device).forEach(log -> heads.addHeads(WireForms.head(log)));
+      unknownTo(survey, device).forEach(log -> heads.addHeads(WireForms.head(log)));
       if (!standing.isWitness(device, survey.getPackets() ? Lane.PACKETS : Lane.STATE)) {
         heads.addUnsure(device);
       }
     }
     for (int shard : survey.getShardsList()) {
       heads.addTrust(standing.trust(shard));
-      replica.logsOfShard(shard).forEach(log -> heads.addHeads(head(log)));
+      for (String device : replica.devicesOf(shard)) {
+        unknownTo(survey, device).forEach(log -> heads.addHeads(head(log)));
+      }
+      if (survey.getEnoughHeads() > 0 && heads.getHeadsCount() >= survey.getEnoughHeads()) {
+        break;
+      }
     }
     // A question waits for a survey of devices, so that must not queue behind copies.
     Link link = survey.getDevicesCount() > 0 ? Link.STATE : Link.REPAIR;
     host.network().send(from, link, PeerMessage.newBuilder().setHeads(heads).build());
+  }
+
+  private List<StreamLog> unknownTo(Survey survey, String device) {
+    List<StreamLog> logs = replica.logsOf(device);
+    return SettledPast.sharedWith(survey.getPastsMap().get(device), logs).restOf(logs);
   }
 
   private Head head(StreamLog log) {

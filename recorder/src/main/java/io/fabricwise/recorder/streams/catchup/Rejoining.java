@@ -76,6 +76,11 @@ public final class Rejoining {
   /** Has the next tick join all that is left. */
   public void followMap() {
     neighbours = host.map().neighboursOf(host.name());
+    end();
+  }
+
+  /** Likewise. */
+  void end() {
     ending = true;
   }
 

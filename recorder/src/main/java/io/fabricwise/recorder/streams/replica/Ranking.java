@@ -183,14 +183,15 @@ public final class Ranking {
 
   /** Follows a withdrawal, so that what is written in its place does not inherit its rank. */
   static void trim(StreamLog log) {
-    if (!isPlain(log)) {
+    if (!isPlain(log) && !log.isPagedOut()) {
       save(log, ranks(log));
     }
   }
 
   /** On an old copy of a disk, a lock may have been overruled since, and a copy voted for. */
   public static void unlock(StreamLog log) {
-    if (!isPlain(log)) {
+    // One that is paged out has nothing unconfirmed to lock.
+    if (log.isPagedOut() ? isUnvoted(log) : !isPlain(log)) {
       save(log, Locks.lapsed(ranks(log)).toBuilder().clearUnvoted().build());
     }
   }

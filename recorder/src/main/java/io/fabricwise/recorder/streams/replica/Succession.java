@@ -138,7 +138,7 @@ final class Succession {
 
   private static @Nullable StreamLog writtenAfter(DeviceStreams device, long time, long before) {
     for (StreamLog log : device.logs()) {
-      if (log.id().incarnation() < before && log.lastTime() > time) {
+      if (log.incarnation() < before && log.lastTime() > time) {
         return log;
       }
     }

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  * @param unlistedBelow any lower number may have been among them; 0 while all are listed
  */
 public record Incarnations(ImmutableSortedMap<Long, Long> lengths, long unlistedBelow) {
-  static final Incarnations NONE = of(Map.of());
+  public static final Incarnations NONE = of(Map.of());
 
   private static final int MOST_LISTED = 64;
   private static final String SIGN = "#";

@@ -65,7 +65,7 @@ final class PackedList<T> extends AbstractList<T> implements RandomAccess {
       for (int column = 0; column < columns.length; column++) {
         least[column] = Arrays.stream(columns[column]).min().orElseThrow();
         long span = Arrays.stream(columns[column]).max().orElseThrow() - least[column];
-        widths[column] = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(span | 1), Byte.SIZE);
+        widths[column] = Long.BYTES - Long.numberOfLeadingZeros(span | 1) / Byte.SIZE;
         starts[column] = size;
         size += widths[column] * rows;
       }
@@ -116,7 +116,7 @@ final class PackedList<T> extends AbstractList<T> implements RandomAccess {
     }
     reader = layout.reader();
     earlier = SHARED.intern(new Columns(columns));
-    last = items.getLast();
+    last = items.get(items.size() - 1);
   }
 
   static <T> List<T> copyOf(List<T> items, Layout<T> layout) {

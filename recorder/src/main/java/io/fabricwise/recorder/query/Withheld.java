@@ -1,9 +1,7 @@
 package io.fabricwise.recorder.query;
 
-import java.util.function.Predicate;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.StreamId;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.Lookup;
@@ -18,9 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * The records that a sweep is about to remove. This node shows none of them as a cause, so a
@@ -150,7 +148,8 @@ public final class Withheld {
     if (!select.withRemoved() || select.since() == 0 || select.since() >= next.floor()) {
       return result;
     }
-    List<T> left = result.items().stream().filter(each -> !withheld.test(((StateRecord) each).id())).toList();
+    List<T> left =
+        result.items().stream().filter(each -> !withheld.test(((StateRecord) each).id())).toList();
     if (left.size() == result.items().size()) {
       return result;
     }

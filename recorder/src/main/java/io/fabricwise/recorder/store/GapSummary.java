@@ -1,7 +1,5 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.codec.Wire;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.model.Expired;
@@ -10,6 +8,7 @@ import io.fabricwise.model.Op;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.codec.Wire;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.WholePast;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,7 +15,9 @@ public final class StateTap {
     NONE,
     /** The last incarnation has more records, or a later mark. */
     GREW,
-    /** An incarnation has come, gone or been paged, an earlier one has grown, or a sweep has begun. */
+    /**
+     * An incarnation has come, gone or been paged, an earlier one has grown, or a sweep has begun.
+     */
     OTHER
   }
 

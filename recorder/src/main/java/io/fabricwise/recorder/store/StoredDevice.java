@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.store;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -146,7 +147,8 @@ record StoredDevice(List<StoredStream> resident, List<PagedOutStream> pagedOut, 
   }
 
   StoredDevice without(PagedOutStream stream) {
-    return new StoredDevice(resident, removed(pagedOut, stream), pagedOut.size() > 1 ? totals : Totals.NONE);
+    return new StoredDevice(
+        resident, removed(pagedOut, stream), pagedOut.size() > 1 ? totals : Totals.NONE);
   }
 
   private static <T> List<T> removed(List<T> items, T item) {

@@ -161,7 +161,7 @@ final class DeviceRecords {
     return out.toByteArray();
   }
 
-  /** A string if it is packed, which an earlier release refuses. Equal parts give equal JSON. */
+  /** A string if it is packed, which an earlier release refuses. */
   @JsonValue
   Object toJson() {
     if (packed != null) {

@@ -1,23 +1,21 @@
 package io.fabricwise.recorder.upkeep;
 
 import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Maps;
-import java.util.function.BiConsumer;
-import java.util.List;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Ids of state records, as a bitmap of seqs for each stream. For one thread. */

@@ -107,7 +107,7 @@ class BlockStoreFuzzTest extends FuzzSuite {
     blockStore.replace(value.key(), value.compressed() ? Compression.compress(input) : input);
     try {
       Registry registry = new Registry(blockStore);
-      registry.all().forEach(StoredStream::settle);
+      registry.resident().forEach(StoredStream::settle);
       readEverything(registry);
     } finally {
       blockStore.replace(value.key(), sound);
@@ -128,7 +128,7 @@ class BlockStoreFuzzTest extends FuzzSuite {
             new Read.Traffic(DEVICE, RackPair.ANY, 97 * SECOND, END),
             new Read.Transit(DEVICE, 2, 97 * SECOND, END)));
     history.records(List.of(new RecordId(DEVICE, 1, 2), new RecordId(DEVICE, 1, RECORDS)));
-    for (StoredStream stream : registry.all()) {
+    for (StoredStream stream : registry.resident()) {
       if (stream.id().kind() != StreamKind.PACKETS) {
         stream.unlessDamaged(() -> stream.read(stream.length(), stream.length(), 1));
       }

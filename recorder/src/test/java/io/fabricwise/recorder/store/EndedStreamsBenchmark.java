@@ -26,9 +26,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** What the streams of changes of ended incarnations cost a node. Arguments: devices, restarts. */
+/** What the streams of changes of ended incarnations cost a node. Arguments: devices, restarts, and perhaps the data folder of a new lone node, which is filled and kept. */
 public final class EndedStreamsBenchmark {
-  private static final long START = 20_000 * DAY;
+  private static final long START = 19_000 * DAY;
   private static final Duration IDLE = Duration.ofSeconds(4);
 
   private EndedStreamsBenchmark() {}
@@ -37,12 +37,13 @@ public final class EndedStreamsBenchmark {
     List<String> devices =
         IntStream.range(0, Integer.parseInt(arguments[0])).mapToObj(n -> "tor-" + n).toList();
     int restarts = Integer.parseInt(arguments[1]);
-    Path directory = Files.createTempDirectory("ended-streams");
+    boolean keeps = arguments.length > 2;
+    Path directory = keeps ? Path.of(arguments[2]) : Files.createTempDirectory("ended-streams");
     try {
       fill(directory, devices, restarts);
       measure(directory, devices, (long) devices.size() * restarts);
     } finally {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+if (!keeps) { MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE); }
     }
   }
 
@@ -51,14 +52,21 @@ public final class EndedStreamsBenchmark {
   }
 
   private static void fill(Path directory, List<String> devices, int restarts) throws IOException {
+    long began = System.nanoTime();
     try (Store store = open(directory)) {
       for (int incarnation = 1; incarnation <= restarts; incarnation++) {
         for (String device : devices) {
           restart(store, new StreamId(device, incarnation, StreamKind.STATE));
         }
+        // A cluster would refuse them at its limit.
+        while ((long) incarnation * devices.size() - store.pagedOut()
+            > StoreOptions.MAX_STREAMS / 4) {
+          store.flush();
+        }
       }
       store.flush();
     }
+    System.out.printf("filling: %.0f s%n", secondsSince(began));
   }
 
   /** As an agent does: a gap, its tuples again, and that it has restated them. */

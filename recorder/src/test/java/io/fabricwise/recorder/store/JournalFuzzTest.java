@@ -50,7 +50,7 @@ class JournalFuzzTest extends FuzzSuite {
   private static void replay(BlockStore blockStore, byte[] records) {
     Registry registry = new Registry(blockStore);
     new Replay(registry, 1 << 20).records(records, 0, records.length, 0);
-    registry.all().forEach(StoredStream::settle);
+    registry.resident().forEach(StoredStream::settle);
     BlockStoreFuzzTest.readEverything(registry);
   }
 

@@ -61,7 +61,10 @@ class MarkerTest {
   void historyThatIsLoadedAfterTheCutoffWasFixedStays() throws IOException {
     write("tor", 2, 500 * SECOND, NOW, 5);
     RecordSet stayed = new RecordSet();
-    store.expiry().stayedThrough(0).forEach((stream, seq) -> stayed.addRange(stream, 1, seq + 1));
+    store
+        .expiry()
+        .stayedThrough("tor", 0)
+        .forEach((stream, seq) -> stayed.addRange(stream, 1, seq + 1));
     Call.Roots call = new Call.Roots(Map.of("tor", CUTOFF), stayed, Destinations.ANY);
     Marker marker = marker(EnumSet.allOf(StreamKind.class));
     assertThat(marker.roots(call).rest().size()).isPositive();

@@ -39,6 +39,7 @@ final class SweepRig implements AutoCloseable {
 
   final SequencedMap<String, Node> nodes = new LinkedHashMap<>();
   volatile long now = 100 * Times.DAY;
+  long streamsInASweep = Long.MAX_VALUE;
 
   final class Node {
     final String name;
@@ -119,7 +120,9 @@ final class SweepRig implements AutoCloseable {
     long leadSweepAfter(long last) throws IOException, InterruptedException {
       Placement placement = streamsOf(List.copyOf(nodes.keySet())).placement();
       try {
-        return new ChangeSweep(peers, peers.sound(), history, placement).run(last);
+        ChangeSweep sweep = new ChangeSweep(peers, peers.sound(), history, placement);
+        sweep.streamsLeft = streamsInASweep;
+        return sweep.run(last);
       } finally {
         // A sweep that fails does not wait for its last call.
         calling.lock();

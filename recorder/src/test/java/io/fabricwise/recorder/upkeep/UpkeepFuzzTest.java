@@ -47,6 +47,6 @@ class UpkeepFuzzTest extends FuzzSuite {
     RecordSet set = new RecordSet();
     LongStream.concat(LongStream.range(1, 99), LongStream.of(70_000, 70_002, 1L << 33))
         .forEach(seq -> set.add(new RecordId("d", 1, seq)));
-    return set.toJson().get("d").get(1L);
+    return Nodes.JSON.valueToTree(set).get("d").get("1").binaryValue();
   }
 }

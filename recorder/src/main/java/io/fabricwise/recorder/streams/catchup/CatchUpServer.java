@@ -1,6 +1,5 @@
 package io.fabricwise.recorder.streams.catchup;
 
-import io.fabricwise.recorder.streams.replica.SettledPast;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.SealedBlocks;
 import io.fabricwise.recorder.store.StreamLog;
@@ -13,6 +12,7 @@ import io.fabricwise.recorder.streams.peers.Term;
 import io.fabricwise.recorder.streams.replica.Ranking;
 import io.fabricwise.recorder.streams.replica.Repeats;
 import io.fabricwise.recorder.streams.replica.Replica;
+import io.fabricwise.recorder.streams.replica.SettledPast;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.recorder.streams.replica.WireForms;
 import io.fabricwise.wire.Batch;

@@ -75,7 +75,8 @@ public record SettledPast(long through, int streams, long digest) {
 
   public void addTo(Survey.Builder survey, String device) {
     if (streams > 0) {
-      survey.putPasts(device, Survey.Past.newBuilder().setThrough(through).setDigest(digest).build());
+      survey.putPasts(
+          device, Survey.Past.newBuilder().setThrough(through).setDigest(digest).build());
     }
   }
 }

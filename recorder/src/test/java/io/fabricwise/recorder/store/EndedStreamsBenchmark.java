@@ -26,7 +26,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** What the streams of changes of ended incarnations cost a node. Arguments: devices, restarts, and perhaps the data folder of a new lone node, which is filled and kept. */
+/**
+ * What the streams of changes of ended incarnations cost a node. Arguments: devices, restarts, and
+ * perhaps the data folder of a new lone node, which is filled and kept.
+ */
 public final class EndedStreamsBenchmark {
   private static final long START = 19_000 * DAY;
   private static final Duration IDLE = Duration.ofSeconds(4);
@@ -43,7 +46,9 @@ public final class EndedStreamsBenchmark {
       fill(directory, devices, restarts);
       measure(directory, devices, (long) devices.size() * restarts);
     } finally {
-if (!keeps) { MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE); }
+      if (!keeps) {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
     }
   }
 

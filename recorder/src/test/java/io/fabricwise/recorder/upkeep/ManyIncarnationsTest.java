@@ -76,8 +76,11 @@ class ManyIncarnationsTest {
       node.disk.store.flush();
       node.disk.cutPowerAndRestart();
       assertThat(keptOn(node))
-          .contains(cause, citing, new RecordId("app", 2 * DeviceRecords.LEAST_PACKED, VERSIONS))
-          .allMatch(id -> id.equals(cause) || id.equals(citing) || id.seq() == VERSIONS);
+          .containsExactly(
+              cause,
+              new RecordId("app", 2 * DeviceRecords.LEAST_PACKED, VERSIONS - 1),
+              new RecordId("app", 2 * DeviceRecords.LEAST_PACKED, VERSIONS),
+              citing);
     }
   }
 
@@ -88,7 +91,9 @@ class ManyIncarnationsTest {
     for (int number = 1; number < devices; number++) {
       RecordId first = new RecordId("tor-" + number, 1, 1);
       record(first, rig.now - 2 * SweepRig.AGE, "y", List.of(new RecordId("app", 1, 3)));
-      record(new RecordId(first.device(), 1, 2), rig.now - 2 * SweepRig.AGE + 1, "y", List.of());
+      for (int seq = 2; seq <= 3; seq++) {
+        record(new RecordId(first.device(), 1, seq), rig.now - 2 * SweepRig.AGE + seq, "y", List.of());
+      }
       rig.mark(first.stream(), rig.now);
     }
     rig.streamsInASweep = 1;
@@ -96,9 +101,9 @@ class ManyIncarnationsTest {
 
     rig.sweep();
 
-    assertThat(keptOn(rig.node("b"))).contains(cause).hasSizeBetween(devices + 10, all.size() - 10);
+    assertThat(keptOn(rig.node("b"))).contains(cause).hasSizeBetween(2 * devices + 10, all.size() - 10);
     rig.streamsInASweep = Long.MAX_VALUE;
     rig.sweep();
-    assertThat(keptOn(rig.node("b"))).doesNotContain(cause).hasSize(devices);
+    assertThat(keptOn(rig.node("b"))).doesNotContain(cause).hasSize(2 * devices);
   }
 }

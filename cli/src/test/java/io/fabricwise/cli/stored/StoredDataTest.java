@@ -1,5 +1,6 @@
 package io.fabricwise.cli.stored;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,6 +97,7 @@ class StoredDataTest {
     }
     assertThat(anyNode.explain(Fixture.SPOOLED + "/1/" + Fixture.SPOOLED_RECORDS).join().vertices())
         .hasSize(1);
+    assertThat(exportedRecords(anyNode, Fixture.SPOOLED)).hasSize(Fixture.SPOOLED_RECORDS);
     new Members(cluster, _ -> {}).add(cluster.map().members().getLast().inZone("west"));
     for (String node : cluster.names()) {
       // A node that cannot read its store or its Ratis log would start without it.
@@ -112,12 +114,41 @@ class StoredDataTest {
 
     start(cluster);
     assertReadings(ClusterApi.to(cluster));
-    assertThatItsExportsAreTakenAsRepeats(ClusterApi.to(cluster));
+    // As repeats.
+    assertThatItsExportsAreTaken(ClusterApi.to(cluster));
   }
 
-  private void assertThatItsExportsAreTakenAsRepeats(ClusterApi node) throws IOException {
-    assertThat(fixture.readings())
-        .filteredOn(it -> it.path().equals("export") && it.expected().path("incomplete").isNull())
+  @Test
+  void itsExportsFillAnEmptyCluster() throws Exception {
+    ClusterFolder cluster = LocalCluster.create(folder.resolve("empty"), 1);
+    start(cluster);
+    ClusterApi node = ClusterApi.to(cluster);
+
+    assertThatItsExportsAreTaken(node);
+
+    for (Fixture.Reading export : wholeExports()) {
+      assertThat(exportedRecords(node, export.parameters().get("device")))
+          .isNotEmpty()
+          .isEqualTo(recordsOf(export.expected()));
+    }
+  }
+
+  private static List<JsonNode> exportedRecords(ClusterApi node, String device) {
+    return recordsOf(Json.tree(node.get("export", Map.of("device", device)).join()));
+  }
+
+  private static List<JsonNode> recordsOf(JsonNode export) {
+    return export.get("lines").valueStream().filter(line -> line.has("seq")).toList();
+  }
+
+  private List<Fixture.Reading> wholeExports() throws IOException {
+    return fixture.readings().stream()
+        .filter(it -> it.path().equals("export") && it.expected().path("incomplete").isNull())
+        .toList();
+  }
+
+  private void assertThatItsExportsAreTaken(ClusterApi node) throws IOException {
+    assertThat(wholeExports())
         .isNotEmpty()
         .allSatisfy(
             export -> {

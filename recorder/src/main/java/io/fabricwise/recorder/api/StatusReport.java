@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds {@code status} from the same reads that questions use, so that the two agree. */
 final class StatusReport {
+  /** Every restart leaves one for good. They are shared equally among the devices. */
+  private static final int MOST_GAPS_OF_A_KIND = 200_000;
+
   private StatusReport() {}
 
   static Status of(Streams streams, ClusterHistory history) {
@@ -65,7 +68,7 @@ final class StatusReport {
                         state.get(i),
                         counts.get(i).coverage(),
                         packets.get(i).coverage(),
-                        now))
+                        now, Math.max(2, MOST_GAPS_OF_A_KIND / names.size())))
             .toList(),
         retention,
         streams.origin().map(Origin::leastIncarnation).orElse(null));
@@ -81,7 +84,7 @@ final class StatusReport {
   }
 
   private static Status.Device device(
-      String name, Result<Object> retirement, Coverage counts, Coverage packets, long now) {
+      String name, Result<Object> retirement, Coverage counts, Coverage packets, long now, int mostGaps) {
     Coverage coverage = retirement.coverage();
     boolean retired = !retirement.items().isEmpty();
     long through = coverage.completeThrough();
@@ -93,24 +96,32 @@ final class StatusReport {
         coverage.incarnationAt(Long.MAX_VALUE),
         coverage.lives().stream().mapToLong(Coverage.Life::lastSeq).sum(),
         Stream.of(
-                gaps(StreamKind.STATE, coverage),
-                gaps(StreamKind.COUNTS, counts),
-                gaps(StreamKind.PACKETS, packets))
+                gaps(StreamKind.STATE, coverage, mostGaps),
+                gaps(StreamKind.COUNTS, counts, mostGaps),
+                gaps(StreamKind.PACKETS, packets, mostGaps))
             .flatMap(gaps -> gaps)
             .filter(_ -> !retired)
             .sorted(Comparator.comparing(Status.Gap::from))
             .toList());
   }
 
-  private static Stream<Status.Gap> gaps(StreamKind stream, Coverage coverage) {
-    return coverage.holes().stream()
-        .filter(hole -> hole.reason() == Reason.GAP)
+  /** If there are too many, the oldest are joined into one, which only makes more time unknown. */
+  static Stream<Status.Gap> gaps(StreamKind stream, Coverage coverage, int most) {
+    List<Coverage.Hole> all =
+        coverage.holes().stream().filter(hole -> hole.reason() == Reason.GAP).toList();
+    int joined = all.size() > most ? all.size() - most + 1 : 0;
+    return Stream.concat(
+            all.stream().limit(joined).reduce(StatusReport::hull).stream(), all.stream().skip(joined))
         .map(
             hole ->
                 new Status.Gap(
                     stream.word(),
                     Times.instant(hole.from()),
                     hole.to() == Long.MAX_VALUE ? null : Times.instant(hole.to())));
+  }
+
+  private static Coverage.Hole hull(Coverage.Hole first, Coverage.Hole later) {
+    return new Coverage.Hole(first.from(), Math.max(first.to(), later.to()), Reason.GAP);
   }
 
   private static @Nullable Instant expiredBefore(List<Result<Object>> results) {

@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +35,12 @@ final class DeviceRecords {
 
   private static final Form[] FORMS = Form.values();
 
-  private SortedMap<Long, Roaring64NavigableMap> open = new TreeMap<>();
+  private NavigableMap<Long, Roaring64NavigableMap> open = new TreeMap<>();
   private byte @Nullable [] packed;
   private long packedRecords;
 
   /** For changing. The bitmaps are this part's until the next {@link #pack}. */
-  SortedMap<Long, Roaring64NavigableMap> open() {
+  NavigableMap<Long, Roaring64NavigableMap> open() {
     if (packed != null) {
       open = unpack(packed, _ -> true);
       packed = null;
@@ -49,11 +49,11 @@ final class DeviceRecords {
   }
 
   /** Those that have any, for reading. It changes nothing. */
-  SortedMap<Long, Roaring64NavigableMap> read() {
+  NavigableMap<Long, Roaring64NavigableMap> read() {
     if (packed != null) {
       return unpack(packed, _ -> true);
     }
-    SortedMap<Long, Roaring64NavigableMap> lives = new TreeMap<>(open);
+    NavigableMap<Long, Roaring64NavigableMap> lives = new TreeMap<>(open);
     lives.values().removeIf(Roaring64NavigableMap::isEmpty);
     return lives;
   }
@@ -84,7 +84,7 @@ final class DeviceRecords {
     }
   }
 
-  private static byte[] packed(SortedMap<Long, Roaring64NavigableMap> lives) {
+  private static byte[] packed(NavigableMap<Long, Roaring64NavigableMap> lives) {
     Wire.Out all = new Wire.Out();
     Wire.Out one = new Wire.Out();
     long previous = 0;
@@ -113,8 +113,9 @@ final class DeviceRecords {
     }
   }
 
-  private static SortedMap<Long, Roaring64NavigableMap> unpack(byte[] bytes, LongPredicate wanted) {
-    SortedMap<Long, Roaring64NavigableMap> lives = new TreeMap<>();
+  private static NavigableMap<Long, Roaring64NavigableMap> unpack(
+      byte[] bytes, LongPredicate wanted) {
+    NavigableMap<Long, Roaring64NavigableMap> lives = new TreeMap<>();
     Wire.In in = new Wire.In(bytes);
     for (long incarnation = 0; in.remaining() > 0; ) {
       incarnation += in.unsigned();
@@ -167,7 +168,7 @@ final class DeviceRecords {
     if (packed != null) {
       return packed;
     }
-    SortedMap<Long, Roaring64NavigableMap> lives = read();
+    NavigableMap<Long, Roaring64NavigableMap> lives = read();
     return lives.size() >= LEAST_PACKED
         ? packed(lives)
         : Maps.transformValues(lives, DeviceRecords::portable);

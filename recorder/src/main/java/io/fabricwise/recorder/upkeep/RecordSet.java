@@ -13,14 +13,14 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Ids of state records, as a bitmap of seqs for each stream. For one thread. */
 final class RecordSet {
-  private final SortedMap<String, DeviceRecords> byDevice = new TreeMap<>();
+  private final NavigableMap<String, DeviceRecords> byDevice = new TreeMap<>();
 
   private DeviceRecords part(String device) {
     return byDevice.computeIfAbsent(device, _ -> new DeviceRecords());
@@ -66,8 +66,8 @@ final class RecordSet {
   }
 
   /** The streams that have any. For a set of some devices; not to be changed. */
-  SortedMap<StreamId, Roaring64NavigableMap> streams() {
-    SortedMap<StreamId, Roaring64NavigableMap> streams = new TreeMap<>();
+  NavigableMap<StreamId, Roaring64NavigableMap> streams() {
+    NavigableMap<StreamId, Roaring64NavigableMap> streams = new TreeMap<>();
     forEach(streams::put);
     return streams;
   }

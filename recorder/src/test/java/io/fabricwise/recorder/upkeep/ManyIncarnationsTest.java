@@ -92,7 +92,8 @@ class ManyIncarnationsTest {
       RecordId first = new RecordId("tor-" + number, 1, 1);
       record(first, rig.now - 2 * SweepRig.AGE, "y", List.of(new RecordId("app", 1, 3)));
       for (int seq = 2; seq <= 3; seq++) {
-        record(new RecordId(first.device(), 1, seq), rig.now - 2 * SweepRig.AGE + seq, "y", List.of());
+        record(
+            new RecordId(first.device(), 1, seq), rig.now - 2 * SweepRig.AGE + seq, "y", List.of());
       }
       rig.mark(first.stream(), rig.now);
     }
@@ -101,7 +102,9 @@ class ManyIncarnationsTest {
 
     rig.sweep();
 
-    assertThat(keptOn(rig.node("b"))).contains(cause).hasSizeBetween(2 * devices + 10, all.size() - 10);
+    assertThat(keptOn(rig.node("b")))
+        .contains(cause)
+        .hasSizeBetween(2 * devices + 10, all.size() - 10);
     rig.streamsInASweep = Long.MAX_VALUE;
     rig.sweep();
     assertThat(keptOn(rig.node("b"))).doesNotContain(cause).hasSize(2 * devices);

@@ -68,7 +68,8 @@ final class StatusReport {
                         state.get(i),
                         counts.get(i).coverage(),
                         packets.get(i).coverage(),
-                        now, Math.max(2, MOST_GAPS_OF_A_KIND / names.size())))
+                        now,
+                        Math.max(2, MOST_GAPS_OF_A_KIND / names.size())))
             .toList(),
         retention,
         streams.origin().map(Origin::leastIncarnation).orElse(null));
@@ -84,7 +85,12 @@ final class StatusReport {
   }
 
   private static Status.Device device(
-      String name, Result<Object> retirement, Coverage counts, Coverage packets, long now, int mostGaps) {
+      String name,
+      Result<Object> retirement,
+      Coverage counts,
+      Coverage packets,
+      long now,
+      int mostGaps) {
     Coverage coverage = retirement.coverage();
     boolean retired = !retirement.items().isEmpty();
     long through = coverage.completeThrough();
@@ -111,7 +117,8 @@ final class StatusReport {
         coverage.holes().stream().filter(hole -> hole.reason() == Reason.GAP).toList();
     int joined = all.size() > most ? all.size() - most + 1 : 0;
     return Stream.concat(
-            all.stream().limit(joined).reduce(StatusReport::hull).stream(), all.stream().skip(joined))
+            all.stream().limit(joined).reduce(StatusReport::hull).stream(),
+            all.stream().skip(joined))
         .map(
             hole ->
                 new Status.Gap(

@@ -41,7 +41,8 @@ class ManyRestartsTest {
   private String line(RecordId id) {
     Tuple note = Tuple.of("note", Map.of("name", id.toString()), Map.of());
     long time = start + id.incarnation() * MINUTE + id.seq();
-    return RecordJson.toJson(new StateRecord(id, time, Op.INSERT, note, "", List.of(), null)) + "\n";
+    return RecordJson.toJson(new StateRecord(id, time, Op.INSERT, note, "", List.of(), null))
+        + "\n";
   }
 
   private static List<String> exported(SupervisedCluster cluster, String node) {

@@ -114,15 +114,17 @@ public final class EndedStreamsBenchmark {
       LocalHistory history = store.history(() -> 0);
       Wire.Out out = new Wire.Out();
       for (int pass = 1; pass <= 2; pass++) {
-        out.clear();
+        long sent = 0;
         began = System.nanoTime();
         for (String device : devices) {
+          out.clear();
           CoverageCodec.write(out, history.coverage(device, StreamKind.STATE));
+          sent += out.size();
           var _ = history.lastChanges(device);
         }
         System.out.printf(
             "a read of every device, pass %d: %.2f s, %d B each%n",
-            pass, secondsSince(began), out.size() / streams);
+            pass, secondsSince(began), sent / streams);
       }
       long heap = liveHeap();
       System.out.printf("heap after those: %d B each%n", (heap - heapBefore) / streams);

@@ -79,6 +79,10 @@ public final class Rejoining {
     ending = true;
   }
 
+  public Set<String> neighbours() {
+    return neighbours;
+  }
+
   public boolean isOver() {
     return lanes.isEmpty();
   }

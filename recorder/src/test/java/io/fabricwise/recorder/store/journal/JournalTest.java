@@ -115,6 +115,22 @@ class JournalTest {
   }
 
   @Test
+  void filesThatWereCachedAndFilesThatWereNotFollowEachOther() throws IOException {
+    try (Journal journal = open(temporary)) {
+      for (String text : List.of("direct", "cached", "direct again", "cached again")) {
+        journal.cacheNewFiles(text.startsWith("cached"));
+        journal.startFile();
+        save(journal, text);
+      }
+    }
+
+    try (Journal journal = open(temporary)) {
+      assertThat(replayed).containsExactly("direct", "cached", "direct again", "cached again");
+      assertThat(journal.damagedBytes()).isZero();
+    }
+  }
+
+  @Test
   void aWriteThatIsTriedAgainKeepsWhatCameBeforeIt() throws IOException {
     Path path = temporary.resolve("file");
     try (Disk.WritableFile file = Disk.LOCAL.create(path)) {

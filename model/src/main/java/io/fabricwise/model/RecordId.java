@@ -1,5 +1,6 @@
 package io.fabricwise.model;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.primitives.Longs;
@@ -50,6 +51,19 @@ public record RecordId(String device, long incarnation, long seq)
   @Override
   public int compareTo(RecordId other) {
     return ORDER.compare(this, other);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RecordId id
+        && seq == id.seq
+        && incarnation == id.incarnation
+        && device.equals(id.device);
+  }
+
+  @Override
+  public int hashCode() {
+    return (device.hashCode() * 31 + Long.hashCode(incarnation)) * 31 + Long.hashCode(seq);
   }
 
   @JsonValue

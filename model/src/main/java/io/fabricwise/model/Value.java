@@ -1,5 +1,6 @@
 package io.fabricwise.model;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.List;
@@ -54,6 +55,16 @@ public sealed interface Value extends Comparable<Value>
   }
 
   record Text(String text) implements Value {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Text that && text.equals(that.text);
+    }
+
+    @Override
+    public int hashCode() {
+      return text.hashCode();
+    }
+
     @Override
     public String toString() {
       return text;

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.compare;
 
+import org.jspecify.annotations.Nullable;
 import io.fabricwise.diagnosis.control.Fact;
 import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.model.RecordId;
@@ -10,7 +11,18 @@ import io.fabricwise.model.RecordId;
  */
 sealed interface Lead {
   /** Why does this hold? */
-  record Present(Fact fact, long at, boolean deep) implements Lead {}
+  record Present(Fact fact, long at, boolean deep) implements Lead {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Present it && at == it.at && deep == it.deep && fact.equals(it.fact);
+    }
+
+    /** An id stands for its tuple, whose fields need not be read then. */
+    @Override
+    public int hashCode() {
+      return (fact.id() == null ? fact.hashCode() : fact.id().hashCode()) * 31 + Long.hashCode(at);
+    }
+  }
 
   /** Why does nothing more match this? */
   record Absent(Query query, long at, boolean deep) implements Lead {}

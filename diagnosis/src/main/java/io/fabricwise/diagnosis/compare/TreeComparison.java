@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.compare;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.packet.Outcome;
@@ -47,9 +48,14 @@ public final class TreeComparison {
     for (int index = 0; index < failing.hops().size(); index++) {
       Decision hop = failing.hops().get(index);
       Decision other = counterpart(hop, index, working);
+      List<Entry> ofHop = hop.entries();
+      List<Entry> ofOther = other.entries();
       for (String relation : STEPS) {
-        List<Entry> own = entries(hop, relation);
-        List<Entry> theirs = entries(other, relation);
+        List<Entry> own = among(ofHop, relation);
+        List<Entry> theirs = among(ofOther, relation);
+        if (own.isEmpty() && theirs.isEmpty()) {
+          continue;
+        }
         boolean alike = hop.device().equals(other.device()) && hop.part().overlaps(other.part());
         Entry extra = unmatched(own, theirs, alike);
         Entry lacking = unmatched(theirs, own, alike);
@@ -76,24 +82,38 @@ public final class TreeComparison {
         : hop.searches().stream().anyMatch(search -> search.relation().equals(relation));
   }
 
-  private static List<Entry> entries(Decision hop, String relation) {
-    return hop.entries().stream().filter(each -> each.tuple().relation().equals(relation)).toList();
+  private static List<Entry> among(List<Entry> entries, String relation) {
+    List<Entry> found = new ArrayList<>(0);
+    for (int i = 0; i < entries.size(); i++) {
+      if (entries.get(i).tuple().relation().equals(relation)) {
+        found.add(entries.get(i));
+      }
+    }
+    return found;
   }
 
   private static @Nullable Entry unmatched(List<Entry> own, List<Entry> others, boolean alike) {
-    return own.stream()
-        .filter(entry -> others.stream().noneMatch(other -> equivalent(entry, other, alike)))
-        .filter(entry -> !(others.isEmpty() && "permit".equals(field(entry, "action"))))
-        .findFirst()
-        .orElse(null);
+    for (Entry entry : own) {
+      if (others.isEmpty()
+          ? !"permit".equals(field(entry, "action"))
+          : !Iterables.any(others, other -> equivalent(entry, other, alike))) {
+        return entry;
+      }
+    }
+    return null;
   }
 
   /**
    * @param alike whether the same packets are at the same switch, and so should go the same way
    */
   private static boolean equivalent(Entry one, Entry other, boolean alike) {
-    return Stream.concat(Stream.of("table", "action"), alike ? Stream.of("via", "to") : Stream.of())
-        .allMatch(name -> field(one, name).equals(field(other, name)));
+    return agreeIn("table", one, other)
+        && agreeIn("action", one, other)
+        && (!alike || (agreeIn("via", one, other) && agreeIn("to", one, other)));
+  }
+
+  private static boolean agreeIn(String name, Entry one, Entry other) {
+    return field(one, name).equals(field(other, name));
   }
 
   private static String field(Entry entry, String name) {

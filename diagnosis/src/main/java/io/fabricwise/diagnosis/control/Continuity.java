@@ -108,11 +108,14 @@ public final class Continuity {
     Result<StateRecord> result =
         reads.select(
             new Read.Select(device, query.relation(), query.filter(), since, until, withRemoved));
-    return query.whole()
-        ? new Result<>(
+    for (int i = 0; query.whole() && i < result.items().size(); i++) {
+      if (result.items().get(i).tuple().shape().keySize() != query.filter().equalities()) {
+        return new Result<>(
             result.items().stream().filter(each -> query.matches(device, each.tuple())).toList(),
-            result.coverage())
-        : result;
+            result.coverage());
+      }
+    }
+    return result;
   }
 
   /** What an earlier incarnation held is not part of the state, even before it is known gone. */

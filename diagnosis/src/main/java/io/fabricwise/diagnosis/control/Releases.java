@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.control;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -51,6 +53,7 @@ public final class Releases {
   private final Map<Rewrite, RuleEdit> passingMoves = new LinkedHashMap<>();
 
   private final Map<Set<Handover>, EditGraph> graphs = new ConcurrentHashMap<>();
+  private final Supplier<EditGraph> widest = Suppliers.memoize(() -> given(possibleHandovers()));
 
   /**
    * An edit that made one rule do the work of another, which was then removed.
@@ -280,7 +283,7 @@ public final class Releases {
 
   /** The earlier deploys whose work a rule's text may carry on from other rules. */
   public List<Change.Deploy> beneath(Change.RuleText text) {
-    return given(possibleHandovers()).beneath(text);
+    return widest.get().beneath(text);
   }
 
   /** Undoing these leaves the app with the whole version that a deploy brought. */

@@ -103,11 +103,16 @@ public final class Declaration {
 
   /** How many columns identify a row: the location and the key fields. */
   public int keyColumns() {
-    return 1 + key.size();
+    return 1 + shape.keySize();
   }
 
   public Field column(int column) {
     return columns.get(column);
+  }
+
+  /** Where its tuples have a column's field. */
+  public int position(int column) {
+    return tupleIndexes[column];
   }
 
   /** The column of a field, or -1. */

@@ -113,7 +113,7 @@ final class DeployAudit {
               untried(rule, world)
                   .forEach(deploy -> samples(rule, deploy, places).forEach(samples::add)));
       trusted.keySet().forEach(rule -> deploys.addAll(untried(rule, world)));
-      if (proof.trace().switches().stream().anyMatch(world::revives)) {
+      if (world.revivesAny(proof.trace().switches())) {
         samples.addAll(onLivingSwitches(proof));
       }
     }

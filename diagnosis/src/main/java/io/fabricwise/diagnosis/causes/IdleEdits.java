@@ -26,6 +26,7 @@ final class IdleEdits {
 
   static Set<Change> among(Solution solution, Trials trials) {
     return solution.proofs().stream()
+        .filter(proof -> proof.undone().size() > 1)
         .flatMap(proof -> proof.undone().stream().filter(undo -> isIdle(undo, proof, trials)))
         .map(Trial.Undo::change)
         .collect(Collectors.toSet());

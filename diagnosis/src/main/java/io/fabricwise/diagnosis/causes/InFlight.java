@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.App;
@@ -63,6 +64,9 @@ final class InFlight {
    * @param outstanding what is known so far, to which this adds
    */
   Outstanding outstanding(Set<Change> causes, List<Trial> steps, Outstanding outstanding) {
+    if (Iterables.all(steps, step -> trials.candidates(step).late().isEmpty())) {
+      return outstanding;
+    }
     Counterfactual blamed = new Counterfactual(past, causes);
     for (Trial step : steps) {
       Map<String, List<Conformance.Late>> byApp =

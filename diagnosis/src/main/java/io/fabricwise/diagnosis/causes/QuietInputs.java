@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.causes;
 
+import io.fabricwise.diagnosis.control.ChangedInputs;
 import static io.fabricwise.model.Relations.APPLIED;
 import static java.util.Objects.requireNonNull;
 
@@ -119,8 +120,8 @@ final class QuietInputs {
       return false;
     }
     List<StateRecord> edits = new ArrayList<>();
-    reads.<Query>each(
-        trial.world().reliance().queries(), inputs -> edits.addAll(past.edits(inputs, through)));
+    new ChangedInputs(past.state(), trial.trace().switches())
+        .each(trial.world().reliance().queries(), through, inputs -> edits.addAll(past.edits(inputs, through)));
     // A switch that has yet to hear of an undone change may also be running older rules.
     return edits.isEmpty()
         || (!hasOtherRules(through, trial)

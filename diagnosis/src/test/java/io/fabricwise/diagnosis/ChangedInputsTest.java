@@ -1,0 +1,68 @@
+package io.fabricwise.diagnosis;
+
+import static io.fabricwise.diagnosis.TinyFabric.micros;
+import static io.fabricwise.diagnosis.TinyFabric.rack;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.diagnosis.control.BatchedReads;
+import io.fabricwise.diagnosis.control.ChangedInputs;
+import io.fabricwise.diagnosis.control.Query;
+import io.fabricwise.diagnosis.control.RecordedState;
+import io.fabricwise.model.Source;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.history.KeyFilter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A replay has looked up an override of one rack on each of twenty spines. */
+class ChangedInputsTest {
+  private static final List<String> SPINES = IntStream.range(0, 20).mapToObj(i -> "s" + i).toList();
+
+  private final TinyFabric fabric = new TinyFabric();
+
+  private static Tuple override(String spine, int rack) {
+    return Tuple.of("override", Map.of("prefix", rack(rack), "switch", spine), Map.of());
+  }
+
+  private static Query lookup(String spine) {
+    KeyFilter filter = KeyFilter.ALL.overlaps("prefix", rack(2)).where("switch", Value.of(spine));
+    return new Query("app", "override", filter);
+  }
+
+  private Set<Query> changedSince(int second) {
+    BatchedReads reads = new BatchedReads(fabric.through(40));
+    var inputs = new ChangedInputs(new RecordedState(reads, micros(30), null), Set.copyOf(SPINES));
+    Set<Query> changed = new HashSet<>();
+    List<Query> lookups = SPINES.stream().map(ChangedInputsTest::lookup).toList();
+    return reads.complete(
+        () -> {
+          inputs.each(lookups, micros(second), changed::add);
+          return changed;
+        });
+  }
+
+  @Test
+  void onlyThoseWithALaterVersionAreLookedAtAgain() {
+    fabric.at(5).insert("app", override("s1", 2), Source.INVENTORY);
+    fabric.at(5).insert("app", override("s2", 2), Source.INVENTORY);
+    fabric.at(15).insert("app", override("s3", 2), Source.INVENTORY);
+    fabric.at(16).delete("app", override("s2", 2), Source.INVENTORY);
+
+    assertThat(changedSince(10)).containsExactlyInAnyOrder(lookup("s2"), lookup("s3"));
+    assertThat(changedSince(16)).isEmpty();
+  }
+
+  @Test
+  void anotherRackASwitchOffTheWayAndALaterMomentDoNotCount() {
+    fabric.at(15).insert("app", override("s1", 3), Source.INVENTORY);
+    fabric.at(15).insert("app", override("elsewhere", 2), Source.INVENTORY);
+    fabric.at(35).insert("app", override("s1", 2), Source.INVENTORY);
+
+    assertThat(changedSince(10)).isEmpty();
+  }
+}

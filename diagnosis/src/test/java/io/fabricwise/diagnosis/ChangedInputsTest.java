@@ -8,6 +8,7 @@ import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.ChangedInputs;
 import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.control.RecordedState;
+import io.fabricwise.model.Op;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
@@ -51,7 +52,7 @@ class ChangedInputsTest {
     fabric.at(5).insert("app", override("s1", 2), Source.INVENTORY);
     fabric.at(5).insert("app", override("s2", 2), Source.INVENTORY);
     fabric.at(15).insert("app", override("s3", 2), Source.INVENTORY);
-    fabric.at(16).delete("app", override("s2", 2), Source.INVENTORY);
+    fabric.at(16).add("app", Op.DELETE, override("s2", 2), Source.INVENTORY);
 
     assertThat(changedSince(10)).containsExactlyInAnyOrder(lookup("s2"), lookup("s3"));
     assertThat(changedSince(16)).isEmpty();

@@ -1,12 +1,12 @@
 package io.fabricwise.model;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.primitives.Longs;
 import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A state record's id. The device assigns it; both numbers start at 1. */
 public record RecordId(String device, long incarnation, long seq)

@@ -1,9 +1,9 @@
 package io.fabricwise.model;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One field of a tuple. Each JSON value has exactly one form here, so a value is equal to itself

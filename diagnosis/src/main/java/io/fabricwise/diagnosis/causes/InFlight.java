@@ -1,8 +1,8 @@
 package io.fabricwise.diagnosis.causes;
 
-import com.google.common.collect.Iterables;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;

@@ -1,14 +1,13 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.diagnosis.control.ChangedInputs;
 import static io.fabricwise.model.Relations.APPLIED;
 import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.ChangedInputs;
 import io.fabricwise.diagnosis.control.ControlHistory;
-import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.control.Statements;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Incident;
@@ -121,7 +120,10 @@ final class QuietInputs {
     }
     List<StateRecord> edits = new ArrayList<>();
     new ChangedInputs(past.state(), trial.trace().switches())
-        .each(trial.world().reliance().queries(), through, inputs -> edits.addAll(past.edits(inputs, through)));
+        .each(
+            trial.world().reliance().queries(),
+            through,
+            inputs -> edits.addAll(past.edits(inputs, through)));
     // A switch that has yet to hear of an undone change may also be running older rules.
     return edits.isEmpty()
         || (!hasOtherRules(through, trial)

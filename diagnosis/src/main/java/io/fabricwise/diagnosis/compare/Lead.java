@@ -1,9 +1,9 @@
 package io.fabricwise.diagnosis.compare;
 
-import org.jspecify.annotations.Nullable;
 import io.fabricwise.diagnosis.control.Fact;
 import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.model.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something to look into. {@code at} is the moment whose state the record that led here had seen,

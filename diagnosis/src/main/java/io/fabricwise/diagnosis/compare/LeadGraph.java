@@ -26,7 +26,9 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One world's leads, each with those that it has led to. A lead is hashed once for each mention. */
+/**
+ * One world's leads, each with those that it has led to.
+ */
 final class LeadGraph {
   private static final int MAX_LEADS = 50_000;
 
@@ -82,8 +84,9 @@ final class LeadGraph {
         }
         node.found = follower;
         node.next = new Node[follower.next.size()];
-        for (int i = 0; i < node.next.length; i++) {
-          node.next[i] = reach(follower.next.get(i), ready);
+        int count = 0;
+        for (Lead lead : follower.next) {
+          node.next[count++] = reach(lead, ready);
         }
         if (!follower.late.isEmpty()) {
           late.addAll(follower.late);
@@ -111,7 +114,9 @@ final class LeadGraph {
     return late;
   }
 
-  /** Those that some roots reach. The order in which leads were followed is not fixed, and this is. */
+  /**
+   * Those that some roots reach. The order in which leads were followed is not fixed, and this is.
+   */
   private List<Node> breadthFirst(Collection<Lead> roots) {
     passes++;
     List<Node> reached = new ArrayList<>(nodes.size());
@@ -136,7 +141,10 @@ final class LeadGraph {
    * @param diverging those of the roots at which the branch parts from the working flow
    */
   Candidates candidates(
-      Collection<Lead> roots, List<Lead> diverging, List<Divergence> divergences, String lastSwitch) {
+      Collection<Lead> roots,
+      List<Lead> diverging,
+      List<Divergence> divergences,
+      String lastSwitch) {
     Set<Change> compared = new HashSet<>();
     for (Node node : breadthFirst(diverging)) {
       for (int i = 0; i < node.found().changes.size(); i++) {

@@ -9,7 +9,6 @@ import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -35,26 +35,26 @@ class ChangedInputsTest {
     return new Query("app", "override", filter);
   }
 
-  private Set<Query> changedSince(int second) {
+  private Set<String> changedSince(int second) {
     BatchedReads reads = new BatchedReads(fabric.through(40));
     var inputs = new ChangedInputs(new RecordedState(reads, micros(30), null), Set.copyOf(SPINES));
-    Set<Query> changed = new HashSet<>();
+    Set<String> changed = new HashSet<>();
     List<Query> lookups = SPINES.stream().map(ChangedInputsTest::lookup).toList();
     return reads.complete(
         () -> {
-          inputs.each(lookups, micros(second), changed::add);
+          inputs.each(lookups, micros(second), versions -> versions.forEach(it -> changed.add(it.tuple().text("switch"))));
           return changed;
         });
   }
 
   @Test
-  void onlyThoseWithALaterVersionAreLookedAtAgain() {
+  void onlyKeysWithALaterVersionAreGiven() {
     fabric.at(5).insert("app", override("s1", 2), Source.INVENTORY);
     fabric.at(5).insert("app", override("s2", 2), Source.INVENTORY);
     fabric.at(15).insert("app", override("s3", 2), Source.INVENTORY);
     fabric.at(16).add("app", Op.DELETE, override("s2", 2), Source.INVENTORY);
 
-    assertThat(changedSince(10)).containsExactlyInAnyOrder(lookup("s2"), lookup("s3"));
+    assertThat(changedSince(10)).containsExactlyInAnyOrder("s2", "s3");
     assertThat(changedSince(16)).isEmpty();
   }
 

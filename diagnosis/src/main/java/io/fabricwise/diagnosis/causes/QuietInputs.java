@@ -123,7 +123,7 @@ final class QuietInputs {
         .each(
             trial.world().reliance().queries(),
             through,
-            inputs -> edits.addAll(past.edits(inputs, through)));
+            versions -> edits.addAll(past.edits(versions, through)));
     // A switch that has yet to hear of an undone change may also be running older rules.
     return edits.isEmpty()
         || (!hasOtherRules(through, trial)

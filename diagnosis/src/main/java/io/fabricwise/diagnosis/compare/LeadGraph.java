@@ -26,9 +26,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One world's leads, each with those that it has led to.
- */
+/** One world's leads, each with those that it has led to. */
 final class LeadGraph {
   private static final int MAX_LEADS = 50_000;
 

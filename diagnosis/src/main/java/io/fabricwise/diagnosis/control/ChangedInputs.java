@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis.control;
 
+import com.google.common.collect.Iterables;
+import io.fabricwise.model.Tuple;
+import java.util.HashSet;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.KeyFilter;
@@ -12,8 +15,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Picks out those of a replay's lookups that may have a version after some time. Most are one
- * lookup made for each switch on the way, and one read without the switch's name serves all those.
+ * Reads what a replay's inputs have done since some time. Most of its lookups are one that it made
+ * for each switch on the way, and one read without the switch's name serves all those.
  */
 public final class ChangedInputs {
   /** So few are read one by one, since a wider read may bring rows for every switch there is. */
@@ -30,8 +33,11 @@ public final class ChangedInputs {
     this.switches = switches;
   }
 
-  /** Acts on every lookup that has a later version, and may on others. */
-  public void each(Collection<Query> lookups, long since, Consumer<Query> action) {
+  /**
+   * Acts on the versions of every key under the lookups that has one after a time. Each list has
+   * some keys' versions as {@link RecordedState#versions} gives them.
+   */
+  public void each(Collection<Query> lookups, long since, Consumer<List<StateRecord>> action) {
     Map<Query, List<Query>> byWider = new LinkedHashMap<>();
     for (Query lookup : lookups) {
       if (lookup.device() != null && !state.isUnchangedSince(lookup, since)) {
@@ -42,20 +48,27 @@ public final class ChangedInputs {
         .reads()
         .<Map.Entry<Query, List<Query>>>each(
             byWider.entrySet(),
-            alike -> state.reads().each(changed(alike.getKey(), alike.getValue(), since), action));
+            alike -> {
+              if (alike.getValue().size() > FEW_SWITCHES) {
+                act(alike.getKey(), alike.getValue(), since, action);
+              } else {
+                state.reads().<Query>each(alike.getValue(), one -> act(one, List.of(one), since, action));
+              }
+            });
   }
 
-  private List<Query> changed(Query wider, List<Query> lookups, long since) {
-    if (lookups.size() <= FEW_SWITCHES) {
-      return lookups;
+  private void act(Query read, List<Query> lookups, long since, Consumer<List<StateRecord>> action) {
+    List<StateRecord> versions = state.versions(read, since, false);
+    Set<Tuple.Key> changed = new HashSet<>();
+    for (StateRecord version : versions) {
+      if (version.time() > since
+          && Iterables.any(lookups, it -> it.matches(version.device(), version.tuple()))) {
+        changed.add(version.tuple().key());
+      }
     }
-    List<StateRecord> later = new ArrayList<>(state.versions(wider, since, false));
-    later.removeIf(version -> version.time() <= since);
-    return later.isEmpty()
-        ? List.of()
-        : lookups.stream()
-            .filter(it -> later.stream().anyMatch(one -> it.matches(one.device(), one.tuple())))
-            .toList();
+    if (!changed.isEmpty()) {
+      action.accept(versions.stream().filter(it -> changed.contains(it.tuple().key())).toList());
+    }
   }
 
   /** The lookup itself if it names no switch, or nothing else. */

@@ -42,7 +42,10 @@ class ChangedInputsTest {
     List<Query> lookups = SPINES.stream().map(ChangedInputsTest::lookup).toList();
     return reads.complete(
         () -> {
-          inputs.each(lookups, micros(second), versions -> versions.forEach(it -> changed.add(it.tuple().text("switch"))));
+          inputs.each(
+              lookups,
+              micros(second),
+              versions -> versions.forEach(it -> changed.add(it.tuple().text("switch"))));
           return changed;
         });
   }

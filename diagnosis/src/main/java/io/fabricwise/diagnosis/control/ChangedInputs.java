@@ -1,13 +1,13 @@
 package io.fabricwise.diagnosis.control;
 
 import com.google.common.collect.Iterables;
-import io.fabricwise.model.Tuple;
-import java.util.HashSet;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.history.KeyFilter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,12 +52,15 @@ public final class ChangedInputs {
               if (alike.getValue().size() > FEW_SWITCHES) {
                 act(alike.getKey(), alike.getValue(), since, action);
               } else {
-                state.reads().<Query>each(alike.getValue(), one -> act(one, List.of(one), since, action));
+                state
+                    .reads()
+                    .<Query>each(alike.getValue(), one -> act(one, List.of(one), since, action));
               }
             });
   }
 
-  private void act(Query read, List<Query> lookups, long since, Consumer<List<StateRecord>> action) {
+  private void act(
+      Query read, List<Query> lookups, long since, Consumer<List<StateRecord>> action) {
     List<StateRecord> versions = state.versions(read, since, false);
     Set<Tuple.Key> changed = new HashSet<>();
     for (StateRecord version : versions) {

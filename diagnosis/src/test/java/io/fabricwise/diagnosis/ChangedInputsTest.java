@@ -20,9 +20,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A replay has looked up an override of one rack on each of twenty spines. */
+/** A replay has looked up an override of one rack on each of forty spines. */
 class ChangedInputsTest {
-  private static final List<String> SPINES = IntStream.range(0, 20).mapToObj(i -> "s" + i).toList();
+  private static final List<String> SPINES = IntStream.range(0, 40).mapToObj(i -> "s" + i).toList();
 
   private final TinyFabric fabric = new TinyFabric();
 

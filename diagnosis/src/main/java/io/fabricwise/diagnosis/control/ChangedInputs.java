@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  */
 public final class ChangedInputs {
   /** So few are read one by one, since a wider read may bring rows for every switch there is. */
-  private static final int FEW_SWITCHES = 8;
+  private static final int FEW_SWITCHES = 32;
 
   private final RecordedState state;
   private final Set<String> switches;

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A state record's id. The device assigns it; both numbers start at 1. */
 public record RecordId(String device, long incarnation, long seq)
@@ -50,6 +51,19 @@ public record RecordId(String device, long incarnation, long seq)
   @Override
   public int compareTo(RecordId other) {
     return ORDER.compare(this, other);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RecordId id
+        && seq == id.seq
+        && incarnation == id.incarnation
+        && device.equals(id.device);
+  }
+
+  @Override
+  public int hashCode() {
+    return (device.hashCode() * 31 + Long.hashCode(incarnation)) * 31 + Long.hashCode(seq);
   }
 
   @JsonValue

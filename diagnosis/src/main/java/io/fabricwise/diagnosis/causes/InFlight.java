@@ -2,6 +2,7 @@ package io.fabricwise.diagnosis.causes;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
@@ -63,6 +64,9 @@ final class InFlight {
    * @param outstanding what is known so far, to which this adds
    */
   Outstanding outstanding(Set<Change> causes, List<Trial> steps, Outstanding outstanding) {
+    if (Iterables.all(steps, step -> trials.candidates(step).late().isEmpty())) {
+      return outstanding;
+    }
     Counterfactual blamed = new Counterfactual(past, causes);
     for (Trial step : steps) {
       Map<String, List<Conformance.Late>> byApp =

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
+import io.fabricwise.diagnosis.control.ChangedInputs;
 import io.fabricwise.diagnosis.control.ControlHistory;
-import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.control.Statements;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.diagnosis.trace.Incident;
@@ -119,8 +119,11 @@ final class QuietInputs {
       return false;
     }
     List<StateRecord> edits = new ArrayList<>();
-    reads.<Query>each(
-        trial.world().reliance().queries(), inputs -> edits.addAll(past.edits(inputs, through)));
+    new ChangedInputs(past.state(), trial.trace().switches())
+        .each(
+            trial.world().reliance().queries(),
+            through,
+            versions -> edits.addAll(past.edits(versions, through)));
     // A switch that has yet to hear of an undone change may also be running older rules.
     return edits.isEmpty()
         || (!hasOtherRules(through, trial)

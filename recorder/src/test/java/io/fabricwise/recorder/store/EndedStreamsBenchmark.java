@@ -76,7 +76,8 @@ public final class EndedStreamsBenchmark {
 
   /** As an agent does: a gap, its tuples again, and that it has restated them. */
   private static void restart(Store store, StreamId id) {
-    long began = START + id.incarnation() * DAY;
+    // Devices whose times were equal would share their coverages.
+    long began = START + id.incarnation() * DAY + Math.floorMod(id.hashCode() * 7919L, SECOND / 2);
     StreamLog log = store.create(id, began);
     Tuple gap = Gaps.gap(StreamKind.STATE, began - SECOND, began, "restart");
     log.append(

@@ -1,5 +1,16 @@
 package io.fabricwise.recorder.store;
 
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Result;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.StateRecord;
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
 import static io.fabricwise.model.Times.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,6 +121,56 @@ class PagingTest {
 
     assertThat(StoreRig.readAll(rig.log(THIRD))).hasSize(4);
     assertThat(rig.log(THIRD).confirmed().mark()).isEqualTo(new Mark(3, 33 * SECOND));
+  }
+
+  @Test
+  void noReadMissesALateRecordWhileCheckpointsPageItsStream() throws Exception {
+    AtomicInteger confirmed = new AtomicInteger();
+    AtomicBoolean over = new AtomicBoolean();
+    Read.Select late = new Read.Select(DEVICE, "note", KeyFilter.ALL, 30 * SECOND, 39 * SECOND);
+    Callable<Boolean> read =
+        () -> {
+          int least = 1 + confirmed.get();
+          Result<StateRecord> result = rig.history().read(late);
+          long lastSeq = result.coverage().lives().get(2).lastSeq();
+          assertThat(result.items()).hasSize((int) lastSeq).hasSizeGreaterThanOrEqualTo(least);
+          return true;
+        };
+    Callable<Boolean> checkpoint =
+        () -> {
+          rig.store.flush();
+          return true;
+        };
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      var others = Stream.of(read, checkpoint).map(it -> threads.submit(() -> repeat(it, over))).toList();
+      try {
+        for (int i = 1; i <= Integer.getInteger("store.lateRecords", 200); i++) {
+          if (i % 10 == 0) {
+            await().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).atMost(Duration.ofSeconds(60)).until(() -> third.current().isPagedOut());
+            third = third.current();
+          }
+          third.append(List.of(Batches.record(30 * SECOND + i, "late " + i)));
+          StoreRig.markAndConfirm(third, 30 * SECOND + i);
+          confirmed.incrementAndGet();
+        }
+      } finally {
+        over.set(true);
+      }
+      for (Future<Boolean> other : others) {
+        assertThat(other.get()).isTrue();
+      }
+    }
+
+    rig.sync();
+    rig.cutPowerAndRestart();
+    assertThat(StoreRig.readAll(rig.log(THIRD))).hasSize(1 + confirmed.get());
+  }
+
+  private static boolean repeat(Callable<Boolean> step, AtomicBoolean over) throws Exception {
+    while (!over.get()) {
+      step.call();
+    }
+    return true;
   }
 
   /** It says that the next entries are tentative. */

@@ -94,4 +94,4 @@ Answers are the same. The search still ignores a remark that is late or wrong. T
 | | What it notes, and where | Finding |
 |---|---|---|
 | `QuietInputs` | A replay's `Reliance`, at every lookup of its rules, above the recorded state's memos | None. A replay's own memos belong to one `Reliance`, and nothing outlives the question |
-| `SharedFindings` | Each device whose history is read, below all the search's memos | None in the memos. A kept rulebook still asks for each app's coverage |
+| `SharedFindings` | Each device whose history is read, below all the search's memos | None in the memos, and a kept rulebook still asks for each app's coverage. But lookups in the trace's tables passed it by: [W5100](../bugs/W5100-kept-findings-missed-a-switch-off-the-way.md) |

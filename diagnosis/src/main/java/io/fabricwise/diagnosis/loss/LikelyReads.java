@@ -4,16 +4,16 @@ import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.rules.forwarding.Decision;
-import io.fabricwise.rules.forwarding.Search;
+import io.fabricwise.rules.forwarding.Entry;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * What an answer about a window's last leak will probably read of the switches. The tables show the
@@ -26,6 +26,12 @@ public final class LikelyReads {
 
   /** About one for each plane. */
   private static final int BRANCHES = 4;
+
+  /** A switch makes a statement about every second, so older ones are read by themselves. */
+  private static final long STATEMENTS = 20 * Times.SECOND;
+
+  private static final Set<String> WIRING =
+      Set.of(Relations.MEMBER, Relations.LINK, Relations.ATTACHED);
 
   private final Set<Read.Select> selects = new LinkedHashSet<>();
   private final long since;
@@ -50,16 +56,21 @@ public final class LikelyReads {
     List<Branch> failing = last.path().at(Math.min(until, last.to() - 1)).failing();
     Set<String> own = new LinkedHashSet<>();
     List<Branch> first = failing.subList(0, Math.min(BRANCHES, failing.size()));
-    for (Branch branch : first) {
-      Predicate<Search> wanted =
-          branch.equals(failing.getFirst()) ? _ -> true : LikelyReads::isOfRoutes;
-      branch.hops().forEach(hop -> likely.add(hop, wanted));
+    if (!first.isEmpty()) {
+      first.getFirst().hops().forEach(likely::addSearches);
+      first.getFirst().hops().forEach(likely::addWiring);
+      for (Decision hop : last.path().likelyWorkingWay(first.getFirst())) {
+        likely.addRoutes(hop);
+        likely.addWiring(hop);
+      }
     }
+    first.forEach(branch -> branch.hops().forEach(likely::addRoutes));
     for (Leak leak : leaks) {
       List<Decision> hops = leak.branch().hops();
       for (Decision hop : hops.subList(0, Math.min(OWN_HOPS, hops.size()))) {
         if (own.add(hop.device())) {
-          likely.add(hop, LikelyReads::isOfRoutes);
+          likely.addRoutes(hop);
+          likely.addWiring(hop);
         }
       }
     }
@@ -70,26 +81,33 @@ public final class LikelyReads {
     if (last.to() > until) {
       own.addAll(scope.destinations());
       own.addAll(Branch.switches(first));
-      own.forEach(likely::addStatements);
+      // A search asks what they had stated just before the loss, and what they have now.
+      long from =
+          Math.clamp(leaks.getFirst().from() - 1, until - STATEMENTS, until - Durations.TRANSIENT);
+      own.forEach(device -> likely.add(device, Relations.APPLIED, KeyFilter.ALL, from));
     }
     return List.copyOf(likely.selects);
   }
 
-  private static boolean isOfRoutes(Search search) {
-    return search.relation().equals(Relations.ROUTE);
+  /** Also those that a filter hides, since a switch's routes are cited together. */
+  private void addRoutes(Decision hop) {
+    add(hop.device(), Relations.ROUTE, KeyFilter.ALL.overlaps("dst", hop.part().dst()), since);
   }
 
-  private void add(Decision hop, Predicate<Search> wanted) {
-    for (Search search : hop.searches()) {
-      if (wanted.test(search)) {
-        selects.add(
-            new Read.Select(hop.device(), search.relation(), search.filter(), since, until));
+  private void addSearches(Decision hop) {
+    hop.searches().forEach(look -> add(hop.device(), look.relation(), look.filter(), since));
+  }
+
+  /** Only the entries that it used are cited, and a group may have many more. */
+  private void addWiring(Decision hop) {
+    for (Entry entry : hop.entries()) {
+      if (WIRING.contains(entry.tuple().relation())) {
+        add(hop.device(), entry.tuple().relation(), KeyFilter.exactly(entry.tuple().key()), since);
       }
     }
   }
 
-  private void addStatements(String device) {
-    long from = Math.max(0, until - Durations.TRANSIENT);
-    selects.add(new Read.Select(device, Relations.APPLIED, KeyFilter.ALL, from, until));
+  private void add(String device, String relation, KeyFilter filter, long from) {
+    selects.add(new Read.Select(device, relation, filter, Math.max(0, from), until));
   }
 }

@@ -20,7 +20,7 @@ class CountsAskedForTest extends FilterCase {
 
   private final List<Read<?>> reads = new ArrayList<>();
 
-  private Answer why() {
+  private Answer ask() {
     History noting =
         new ForwardingHistory<History>(fabric.through(60)) {
           @Override
@@ -38,7 +38,7 @@ class CountsAskedForTest extends FilterCase {
     shut(30, LOSING, 0);
     drop(LOSING, 30, 55, 500);
 
-    assertThat(why().context().traffic().dropped()).isEqualTo(20 * 500);
+    assertThat(ask().context().traffic().dropped()).isEqualTo(20 * 500);
     assertThat(reads)
         .filteredOn(read -> read instanceof Read.Traffic && read.device().equals(LOSING))
         .isNotEmpty()
@@ -54,6 +54,6 @@ class CountsAskedForTest extends FilterCase {
     shut(30, LOSING, 0);
     drop(LOSING, 30, 55, 500);
 
-    assertThat(why().context().traffic().dropped()).isEqualTo(20 * 500 + 1);
+    assertThat(ask().context().traffic().dropped()).isEqualTo(20 * 500 + 1);
   }
 }

@@ -104,6 +104,21 @@ class SwitchClassesTest {
   }
 
   @Test
+  void spinesThatAllLoseTheirRoutesShareOnlyTheExitsThatAreAlike() {
+    fabric.at(5).underive("spine-0-3", member(2, "agg-1-0"), line);
+    fabric.add("spine-0-4", Op.DELETE, link("agg-1-0"), Source.INVENTORY);
+    fabric.at(24).derive("spine-0-5", portDown("agg-1-0"), line);
+    for (int i = 0; i < SPINES; i++) {
+      fabric.at(26 + i).underive("spine-0-" + i, route("main", rack(2), "group", "to-2"), line);
+    }
+    History history = fabric.through(60);
+
+    assertThat(sweep(indexOfAll())).isEqualTo(sweep(TableIndex.NONE));
+    assertThat(Json.write(new Diagnoser(indexOfAll()).why(history, WHY)))
+        .isEqualTo(Json.write(new Diagnoser().why(history, WHY)));
+  }
+
+  @Test
   void aSpineWithAnUnseenLinkIsNotLikeOneWhoseLinkIsSeen() {
     Tuple unseen = Tuple.of("link", Map.of("peer", "agg-1-0"), Map.of("unseen", true));
     fabric.at(5).insert("spine-0-7", unseen, Source.INVENTORY);

@@ -5,9 +5,7 @@ import com.google.common.collect.Interners;
 import io.fabricwise.diagnosis.trace.Counterparts;
 import io.fabricwise.diagnosis.trace.Fanout;
 import io.fabricwise.diagnosis.trace.Probe;
-import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
-import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.EntryCheck;
 import io.fabricwise.rules.forwarding.Exit;
@@ -33,7 +31,9 @@ final class FanoutClasses {
   /** Switches with the same members differ only if a link is missing or a port is down. */
   private static final int MOST_VARIANTS = 4;
 
-  /** What some looks find on a switch all through a span; null if that changes, or is not held. */
+  /**
+   * What some looks find on a switch for as long as a fanout is to hold; null if that is not known.
+   */
   interface SteadyTables extends Function<List<Probe>, @Nullable List<List<Entry>>> {}
 
   /** An exit, and what its first look finds: mostly a group's members. */
@@ -101,7 +101,8 @@ final class FanoutClasses {
         Fanout.of(
             Location.of(device),
             exit,
-            (relation, filter) -> read.computeIfAbsent(wide(relation, filter), steady));
+            (relation, filter) ->
+                read.computeIfAbsent(Fanout.Look.asRead(relation, filter), steady));
     for (Probe look : List.copyOf(read.keySet())) {
       look.mistyped().stream()
           .filter(other -> !read.computeIfAbsent(other, steady).isEmpty())
@@ -115,16 +116,8 @@ final class FanoutClasses {
     return fanout;
   }
 
-  /** Few ports are down, so one read serves them all. */
-  private static Probe wide(String relation, KeyFilter filter) {
-    return new Probe("", relation, relation.equals(Relations.PORT_DOWN) ? KeyFilter.ALL : filter);
-  }
-
   private void keep(Fanout model, List<Probe> looks, List<List<Entry>> found) {
-    int[] readBy =
-        model.looks().stream()
-            .mapToInt(look -> looks.indexOf(wide(look.relation(), look.filter())))
-            .toArray();
+    int[] readBy = model.looks().stream().mapToInt(look -> looks.indexOf(look.asRead())).toArray();
     List<Probe> later = sharedLooks.intern(List.copyOf(looks.subList(1, looks.size())));
     Members members = members(model.exit(), found);
     List<FanoutClass> variants =

@@ -1,6 +1,10 @@
 package io.fabricwise.diagnosis.read;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import io.fabricwise.diagnosis.trace.Counterparts;
+import io.fabricwise.diagnosis.trace.Fanout;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.SwitchClass;
 import io.fabricwise.rules.forwarding.Entry;
@@ -70,16 +74,16 @@ final class SteadyClasses {
       return null;
     }
     List<List<Entry>> model = held(first, byAddress, wiring, null);
+    if (model == null) {
+      lendFanouts(switches, wiring);
+      return null;
+    }
     // An answer names each switch with an entry that is not understood.
-    if (model == null
-        || model.stream().flatMap(List::stream).anyMatch(it -> EntryCheck.isUnusual(it.tuple()))) {
+    if (model.stream().flatMap(List::stream).anyMatch(it -> EntryCheck.isUnusual(it.tuple()))) {
       return null;
     }
     List<RecordedDevice> all = devicesOf(switches);
-    List<TableIndex.@Nullable Device> copies = new ArrayList<>(switches.size());
-    all.forEach(it -> copies.add(it.indexed == null ? null : it.indexed.tables()));
-    List<@Nullable List<List<Entry>>> wired =
-        first.indexed.tables().wiredAlike(copies, wiring, since);
+    List<@Nullable List<List<Entry>>> wired = wiredAlike(all, wiring);
     Counterparts entries = new Counterparts(model);
     // The first may have been wired anew since it was read.
     List<List<Entry>> ofFirst = held(first, byAddress, wiring, wired.getFirst());
@@ -92,6 +96,42 @@ final class SteadyClasses {
       held.add(own != null && entries.areIn(own, compared) ? own : null);
     }
     return new SwitchClass(entries, switches, held);
+  }
+
+  private List<@Nullable List<List<Entry>>> wiredAlike(
+      List<RecordedDevice> all, List<Probe> wiring) {
+    List<TableIndex.@Nullable Device> copies = new ArrayList<>(all.size());
+    all.forEach(it -> copies.add(it.indexed == null ? null : it.indexed.tables()));
+    return requireNonNull(copies.getFirst()).wiredAlike(copies, wiring, since);
+  }
+
+  /**
+   * Switches whose routes change are decided one by one, but those wired alike share their exits.
+   */
+  private void lendFanouts(List<String> switches, List<Probe> wiring) {
+    List<RecordedDevice> all = devicesOf(switches);
+    List<Fanout> fanouts = all.getFirst().steadyFanouts();
+    List<@Nullable List<List<Entry>>> wired =
+        fanouts.isEmpty() ? List.of() : wiredAlike(all, wiring);
+    List<List<Entry>> model = wired.isEmpty() ? null : wired.getFirst();
+    if (model == null) {
+      return;
+    }
+    Counterparts entries = new Counterparts(model);
+    List<Function<List<List<Entry>>, Fanout>> lenders = new ArrayList<>();
+    for (Fanout fanout : fanouts) {
+      int[] readBy = fanout.placesAmong(wiring, model);
+      if (readBy != null) {
+        lenders.add(own -> fanout.with(entries, own, readBy));
+      }
+    }
+    for (int i = 1; i < all.size(); i++) {
+      List<List<Entry>> own = wired.get(i);
+      // A look for nothing shows that the copy is still of the same incarnation.
+      if (own != null && all.get(i).steady(List.of(), since, until) != null) {
+        all.get(i).adopt(Lists.transform(lenders, lender -> lender.apply(own)));
+      }
+    }
   }
 
   /** What both kinds of look find on a switch, in turn; null unless that is steady. */

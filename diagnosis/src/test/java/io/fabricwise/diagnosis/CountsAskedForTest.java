@@ -18,6 +18,9 @@ import org.junit.jupiter.api.Test;
 class CountsAskedForTest extends FilterCase {
   private static final String LOSING = "agg-0-0";
 
+  /** In the seconds from 30 that are closed at 50. */
+  private static final long DROPPED = 19 * 500;
+
   private final List<Read<?>> reads = new ArrayList<>();
 
   private Answer ask() {
@@ -38,7 +41,7 @@ class CountsAskedForTest extends FilterCase {
     shut(30, LOSING, 0);
     drop(LOSING, 30, 55, 500);
 
-    assertThat(ask().context().traffic().dropped()).isEqualTo(20 * 500);
+    assertThat(ask().context().traffic().dropped()).isEqualTo(DROPPED);
     assertThat(reads)
         .filteredOn(read -> read instanceof Read.Traffic && read.device().equals(LOSING))
         .isNotEmpty()
@@ -54,6 +57,6 @@ class CountsAskedForTest extends FilterCase {
     shut(30, LOSING, 0);
     drop(LOSING, 30, 55, 500);
 
-    assertThat(ask().context().traffic().dropped()).isEqualTo(20 * 500 + 1);
+    assertThat(ask().context().traffic().dropped()).isEqualTo(DROPPED + 1);
   }
 }

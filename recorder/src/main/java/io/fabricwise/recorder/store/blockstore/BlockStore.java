@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -228,17 +229,23 @@ public final class BlockStore implements AutoCloseable {
   }
 
   public List<byte[]> all(Key.Type type) {
-    return call(
+    List<byte[]> values = new ArrayList<>();
+    forEach(type, values::add);
+    return values;
+  }
+
+  public void forEach(Key.Type type, Consumer<byte[]> visitor) {
+    call(
+        Kind.UNREADABLE,
         () -> {
-          List<byte[]> values = new ArrayList<>();
           try (RocksIterator each = db.newIterator(section(type))) {
             each.seek(new Key(type, 0, 0).bytes());
             for (; each.isValid() && each.key()[0] == type.ordinal(); each.next()) {
-              values.add(each.value());
+              visitor.accept(each.value());
             }
             each.status();
           }
-          return values;
+          return true;
         });
   }
 

@@ -82,8 +82,8 @@ public final class LikelyReads {
       own.addAll(scope.destinations());
       own.addAll(Branch.switches(first));
       // A search asks what they had stated just before the loss, and what they have now.
-      long from =
-          Math.clamp(leaks.getFirst().from() - 1, until - STATEMENTS, until - Durations.TRANSIENT);
+      long latest = Math.min(until, scope.history().mark(last.path().flow().src().tor()));
+      long from = Math.clamp(leaks.getFirst().from() - 1, latest - STATEMENTS, latest - Durations.TRANSIENT);
       own.forEach(device -> likely.add(device, Relations.APPLIED, KeyFilter.ALL, from));
     }
     return List.copyOf(likely.selects);

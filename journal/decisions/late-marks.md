@@ -71,6 +71,17 @@ On five recorders at fad43ac6, some streams stood still for minutes after a node
 - Counts for which one replica would not vouch were checked at once, in 0.04 rounds a question with all well. The other replicas are now asked first.
 - A question that has waited 250 ms for one round gives up its place. A node has 16 more threads for those.
 
+## A home that lags
+
+The witness left one case: the home is behind on a device, and another holder has it up to date. On a slow host at cd21fa69, 360 to 410 devices had no word for that reason for ten seconds and more.
+That is dear. With no word of any device, `experiments/questions` (`late=2000,silent=1800,ahead=1700`) makes 19 rounds and 900 reads of stores for a question, against about 3 and 100.
+
+So the third option above is now built too (`LaggingHomes`). From a mark's age of 1.5 s, a holder that is a second further tells of that device beside its home, until it hears another that is as far.
+It had been turned down for its cost, but [a change of home is now cheap](storms-at-a-fault.md#a-change-of-home), and needs no backlog. Followers already took whichever of two homes was further, so nothing new is trusted.
+It does nothing while marks are recent, or when the device is late on every holder. `FollowedHistoryTest` shows the word lasting through 8 s of such a lag. Its gain in a live overload has not been measured alone.
+
+The witness no longer goes through every device three times a second while no mark is old. That was 2% of the feed's CPU.
+
 ## What it gains
 
 `FedAnswersTest`, with the real feed and index, and a home that lacks state. All answers equal those from the raw records.

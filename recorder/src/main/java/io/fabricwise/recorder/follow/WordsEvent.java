@@ -27,4 +27,7 @@ final class WordsEvent extends Event {
   int late;
 
   long oldestFrameMillis;
+
+  /** It is not recorded. */
+  transient long leastLiveMark = Long.MAX_VALUE;
 }

@@ -83,7 +83,9 @@ public final class LikelyReads {
       own.addAll(Branch.switches(first));
       // A search asks what they had stated just before the loss, and what they have now.
       long latest = Math.min(until, scope.history().mark(last.path().flow().src().tor()));
-      long from = Math.clamp(leaks.getFirst().from() - 1, latest - STATEMENTS, latest - Durations.TRANSIENT);
+      long from =
+          Math.clamp(
+              leaks.getFirst().from() - 1, latest - STATEMENTS, latest - Durations.TRANSIENT);
       own.forEach(device -> likely.add(device, Relations.APPLIED, KeyFilter.ALL, from));
     }
     return List.copyOf(likely.selects);

@@ -52,8 +52,8 @@ class FedAnswersTest {
   private static final double STEP_SECONDS = 0.2;
   private static final int STEPS_LATE = 9;
 
-  // For each question, on average: 2.5 and 136 were counted with marks on time.
-  private static final double MOST_ROUNDS = 3.3;
+  // For each question, on average: 2.1 and 139 were counted with marks on time.
+  private static final double MOST_ROUNDS = 2.8;
   private static final double MOST_RECORDS = 160;
 
   private VirtualRun run;

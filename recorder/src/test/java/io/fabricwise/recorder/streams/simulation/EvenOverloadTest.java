@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.Device;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.recorder.streams.Timeouts;
 import io.fabricwise.wire.peer.PeerMessage;
 import java.util.List;
 import java.util.Map;
@@ -72,14 +73,18 @@ class EvenOverloadTest extends Story {
   void aReplicaThatIsLittleLaterThanAnotherIsWaitedFor() {
     save(a, entries(1, 1).setClaimed(true));
     cluster.network.filter = (from, _, message) -> losesVote(from, message, c) ? null : message;
-    b.syncTime = 700 * MILLISECOND;
+    cluster.network.distance = (from, _) -> from.equals(b.name) ? 200 * MILLISECOND : 0;
+    b.syncTime = 400 * MILLISECOND;
+    long began = time.now();
 
     save(a, entries(2, 2).setClaimed(true));
     var third = send(a, entries(3, 3).setClaimed(true));
-    time.runFor(400 * MILLISECOND);
+    time.runFor(began + Timeouts.MOST_LAG + 50 * MILLISECOND - time.now());
 
-    assertThat(attempt(a, Batches.batch("tor-18", 1, entry(1))).orElseThrow().getMessage())
-        .contains("overloaded");
+    var fourth = send(a, entries(4, 4).setClaimed(true));
+    time.runFor(20 * MILLISECOND);
+    assertThat(fourth).isDone();
+    assertThat(fourth.join().getRefusals(0).getMessage()).contains("overloaded");
     assertThat(outcome(third).getRefusalsList()).isEmpty();
   }
 

@@ -26,9 +26,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** What the streams of changes of ended incarnations cost a node. Arguments: devices, restarts. */
+/**
+ * What the streams of changes of ended incarnations cost a node. Arguments: devices, restarts, and
+ * perhaps the data folder of a new lone node, which is filled and kept.
+ */
 public final class EndedStreamsBenchmark {
-  private static final long START = 20_000 * DAY;
+  private static final long START = 19_000 * DAY;
   private static final Duration IDLE = Duration.ofSeconds(4);
 
   private EndedStreamsBenchmark() {}
@@ -37,12 +40,15 @@ public final class EndedStreamsBenchmark {
     List<String> devices =
         IntStream.range(0, Integer.parseInt(arguments[0])).mapToObj(n -> "tor-" + n).toList();
     int restarts = Integer.parseInt(arguments[1]);
-    Path directory = Files.createTempDirectory("ended-streams");
+    boolean keeps = arguments.length > 2;
+    Path directory = keeps ? Path.of(arguments[2]) : Files.createTempDirectory("ended-streams");
     try {
       fill(directory, devices, restarts);
       measure(directory, devices, (long) devices.size() * restarts);
     } finally {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      if (!keeps) {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
     }
   }
 
@@ -51,14 +57,21 @@ public final class EndedStreamsBenchmark {
   }
 
   private static void fill(Path directory, List<String> devices, int restarts) throws IOException {
+    long began = System.nanoTime();
     try (Store store = open(directory)) {
       for (int incarnation = 1; incarnation <= restarts; incarnation++) {
         for (String device : devices) {
           restart(store, new StreamId(device, incarnation, StreamKind.STATE));
         }
+        // A cluster would refuse them at its limit.
+        while ((long) incarnation * devices.size() - store.pagedOut()
+            > StoreOptions.MAX_STREAMS / 4) {
+          store.flush();
+        }
       }
       store.flush();
     }
+    System.out.printf("filling: %.0f s%n", secondsSince(began));
   }
 
   /** As an agent does: a gap, its tuples again, and that it has restated them. */
@@ -101,15 +114,17 @@ public final class EndedStreamsBenchmark {
       LocalHistory history = store.history(() -> 0);
       Wire.Out out = new Wire.Out();
       for (int pass = 1; pass <= 2; pass++) {
-        out.clear();
+        long sent = 0;
         began = System.nanoTime();
         for (String device : devices) {
+          out.clear();
           CoverageCodec.write(out, history.coverage(device, StreamKind.STATE));
+          sent += out.size();
           var _ = history.lastChanges(device);
         }
         System.out.printf(
             "a read of every device, pass %d: %.2f s, %d B each%n",
-            pass, secondsSince(began), out.size() / streams);
+            pass, secondsSince(began), sent / streams);
       }
       long heap = liveHeap();
       System.out.printf("heap after those: %d B each%n", (heap - heapBefore) / streams);

@@ -18,6 +18,7 @@ import parts_gaps
 import parts_load
 import parts_nodes
 import parts_reads
+import parts_restarts
 import parts_shortcuts
 import parts_twins
 import record

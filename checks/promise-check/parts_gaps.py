@@ -173,7 +173,7 @@ def late_gaps(part):
         seen.clear()
         need(lambda: seen["why"] > 40 and seen["trace"], "complete answers before the gaps", 60)
         doing[0], chains.avoided = f"{kind} {node}", node
-        cluster.record.add("fault", name=doing[0], at=now())
+        cluster.record.add("suffered", name=doing[0], at=now())
         with fault(part, cluster, kind, node, other):
             time.sleep(1)
             chains.state_gaps(pairs, since - SECOND)

@@ -485,7 +485,7 @@ def archived_counts(part):
     need(lambda: sim.poll() is not None, "the simulator's end", 200)
     end(stop, threads)
     report = json.loads((part.folder / "report.json").read_text())
-    cluster.record.add("simulator", report=report)
+    cluster.record.add("agents", report=report)
     claim("P1 P156", "the simulator's promises hold", sim.returncode == 0)
     all_again(cluster, "once archived")
     opened = {node: opened_archives(cluster, node) for node in "abc"}
@@ -534,7 +534,7 @@ def agents_in_faults(part):
         if now() > began + 95 * SECOND:
             break
         node = "c" if kind == "old" else rng.choice("abc")
-        cluster.record.add("fault", name=f"{kind} {node}", at=now())
+        cluster.record.add("suffered", name=f"{kind} {node}", at=now())
         fault[0] = f"{kind} {node}"
         if kind == "pause":
             (
@@ -557,7 +557,7 @@ def agents_in_faults(part):
     need(lambda: sim.poll() is not None, "the simulator's end", 200)
     end(stop, threads)
     report = json.loads((part.folder / "report.json").read_text())
-    cluster.record.add("simulator", report=report)
+    cluster.record.add("agents", report=report)
     claim("P1", "the simulator's promises hold", not report["violations"], report["violations"])
     must("backup", backup := part.folder / "backup", "--cluster", cluster.admin)
     cluster.stop(*"abc")

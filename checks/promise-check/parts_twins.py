@@ -208,7 +208,7 @@ class Live:
 
     def suffer(self, kind, node, seconds=6):
         cluster, self.fault = self.cluster, f"{kind} {node}"
-        cluster.record.add("fault", name=self.fault, at=now())
+        cluster.record.add("suffered", name=self.fault, at=now())
         others = [n for n in cluster.processes if n != node]
         if kind == "pause":
             (

@@ -187,14 +187,24 @@ def fresh_node(part, live):
 
 @part
 def late_spools(part):
+    among_spools(part, ["pause", "kill", "both", "empty", "old"], 6)
+
+
+@part
+def lagging_homes(part):
+    """A node that is behind stays the home of its devices, and another tells of them too."""
+    among_spools(part, ["stuck_disk", "stuck_disk", "thin_cable", "slow_disk"], 14)
+
+
+def among_spools(part, kinds, seconds):
     cluster = deploy(part, "abcd", heap=512).up()
     live = Spooled(part, cluster)
     live.watch("abcd")
     live.copy_disk(old := live.rng.choice("abcd"))
     time.sleep(15)
-    for kind in live.rng.sample(["pause", "kill", "both", "empty", "old"], 5):
+    for kind in live.rng.sample(kinds, len(kinds)):
         if now() < live.last:
-            live.suffer(kind, old if kind == "old" else live.rng.choice("abcd"))
+            live.suffer(kind, old if kind == "old" else live.rng.choice("abcd"), seconds)
             time.sleep(5)
     need(lambda: all(s["sent"] for some in live.late.values() for s in some), "the spools", 130)
     time.sleep(3)

@@ -242,9 +242,13 @@ class Live:
                 )
             self.cut = {}
             cluster.network.heal(node)
-        elif kind == "slow_disk":
+        elif kind == "thin_cable":
+            cluster.network.limit(node, "300kbit")
+            time.sleep(seconds)
+            cluster.network.limit(node, None)
+        elif kind in ("slow_disk", "stuck_disk"):
             (
-                cluster.machines[node].set_sync_delay(0.7),
+                cluster.machines[node].set_sync_delay(0.7 if kind == "slow_disk" else 4),
                 time.sleep(seconds),
                 cluster.machines[node].set_sync_delay(0),
             )

@@ -41,12 +41,14 @@ Now the first is pinged, and the second is asked only if the ping is late too.
 
 | | The ping | A node that answers it is left alone for |
 |---|---|---|
-| Client | `GET /v1/map`, after half of the usual wait in silence. One serves all of a node's requests | 300 ms more for `why`, and 2 s more for other reads |
+| Client | `GET /v1/map`, after half of the usual wait in silence. One serves all of a node's requests | 2 s more. For `why`, four times what the quickest node takes, from 300 ms to 2 s |
 | Node | An empty read, which the link's own thread answers | 150 ms more, and 0.5 ms for each read |
 
 Those limits are for a node that is cold or waits for its disk. A paused peer now costs the first reads twice the usual wait: 6 ms, or 80 in a storm.
 
 The first version pinged a silent node every 30 ms. On twelve overloaded cores, HTTP then took a sixth of all CPU. That run had no control, but an answer to a ping now lasts as long again as the node's work has been silent.
+
+It also left a busy node alone for a fixed 300 ms. On three overloaded cores most questions took longer, and over half were still asked twice. So that limit now grows with the quickest node's answers.
 
 A pause of the collector also let several questions be overtaken at once, and each counted as a lapse, so the node owed up to 16 copies. Questions that were under way together now count once.
 

@@ -59,6 +59,19 @@ class ServersTest {
     assertThat(servers.all.get(0).underWay).hasValueLessThan(3);
   }
 
+  @Test
+  void aBusyNodeIsLeftAloneForLongerWhileNoneIsQuick() {
+    for (Server each : servers.all) {
+      each.repliedAtNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
+    }
+    servers.all.get(0).onAnswer(Duration.ofMillis(400).toNanos());
+    assertThat(servers.patienceWithABusyNode()).hasMillis(1600);
+
+    servers.all.get(1).onAnswer(Duration.ofMillis(20).toNanos());
+
+    assertThat(servers.patienceWithABusyNode()).isEqualTo(ClusterApi.HEDGE_AFTER);
+  }
+
   private Server first() {
     return servers.inOrder(Duration.ofSeconds(1), true, "17 903", null).get(0);
   }

@@ -23,6 +23,9 @@ public final class Courier<T> {
   /** However many shares it serves, it makes about 1,000 calls a second at most. */
   private static final long MICROS_PER_CALL = 1000;
 
+  /** Among many shares even one with few routes calls seldom, since many call the same one. */
+  private static final int CROWD = 40;
+
   private static final int MOST_PARCELS_WAITING = 4;
 
   /** Not the common pool, whose threads may all be waiting for a delivery. */
@@ -77,8 +80,8 @@ public final class Courier<T> {
     }
 
     private synchronized void pauseAfter(Parcel<T> parcel) {
-      long micros =
-          hurried || parcel.items().size() == parcelItems ? 0 : MICROS_PER_CALL * routes.size();
+      int turns = Math.max(routes.size(), Math.min(hosts.count() - 1, CROWD));
+      long micros = hurried || parcel.items().size() == parcelItems ? 0 : MICROS_PER_CALL * turns;
       pause =
           new CompletableFuture<Nothing>()
               .completeOnTimeout(Nothing.NOTHING, micros, TimeUnit.MICROSECONDS);

@@ -43,7 +43,7 @@ final class AgentFleet {
       LongSupplier watermark,
       Function<AgentOptions, Agent> connect) {
     int count = count(plan, hosts.count());
-    int[] own = new Layout(plan.fabric(), hosts.count()).switchesOf(hosts.here());
+    int[] own = Layout.ofHosts(plan.fabric(), hosts.count()).switchesOf(hosts.here());
     var random = new SplittableRandom(plan.scenario().seed() + hosts.here());
     LinkThreads.multiply(Math.ceilDiv(count, AGENTS_PER_NETWORK_THREAD));
     List<Agent> all = new ArrayList<>();

@@ -58,7 +58,7 @@ public final class Slices {
               patterns.stream().map(names -> names.matches(name)).toList());
       kinds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(device);
     }
-    var layout = new Layout(fabric, workers);
+    var layout = Layout.acrossTiers(fabric, workers);
     List<Slice> slices = new ArrayList<>();
     kinds.forEach(
         (kind, switches) -> {

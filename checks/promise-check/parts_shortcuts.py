@@ -187,14 +187,24 @@ def fresh_node(part, live):
 
 @part
 def late_spools(part):
+    among_spools(part, ["pause", "kill", "both", "empty", "old"], 6)
+
+
+@part
+def lagging_homes(part):
+    """A node that is behind stays the home of its devices, and another tells of them too."""
+    among_spools(part, ["stuck_disk", "stuck_disk", "thin_cable", "slow_disk"], 14)
+
+
+def among_spools(part, kinds, seconds):
     cluster = deploy(part, "abcd", heap=512).up()
     live = Spooled(part, cluster)
     live.watch("abcd")
     live.copy_disk(old := live.rng.choice("abcd"))
     time.sleep(15)
-    for kind in live.rng.sample(["pause", "kill", "both", "empty", "old"], 5):
+    for kind in live.rng.sample(kinds, len(kinds)):
         if now() < live.last:
-            live.suffer(kind, old if kind == "old" else live.rng.choice("abcd"))
+            live.suffer(kind, old if kind == "old" else live.rng.choice("abcd"), seconds)
             time.sleep(5)
     need(lambda: all(s["sent"] for some in live.late.values() for s in some), "the spools", 130)
     time.sleep(3)
@@ -485,7 +495,7 @@ def archived_counts(part):
     need(lambda: sim.poll() is not None, "the simulator's end", 200)
     end(stop, threads)
     report = json.loads((part.folder / "report.json").read_text())
-    cluster.record.add("simulator", report=report)
+    cluster.record.add("agents", report=report)
     claim("P1 P156", "the simulator's promises hold", sim.returncode == 0)
     all_again(cluster, "once archived")
     opened = {node: opened_archives(cluster, node) for node in "abc"}
@@ -534,7 +544,7 @@ def agents_in_faults(part):
         if now() > began + 95 * SECOND:
             break
         node = "c" if kind == "old" else rng.choice("abc")
-        cluster.record.add("fault", name=f"{kind} {node}", at=now())
+        cluster.record.add("suffered", name=f"{kind} {node}", at=now())
         fault[0] = f"{kind} {node}"
         if kind == "pause":
             (
@@ -557,7 +567,7 @@ def agents_in_faults(part):
     need(lambda: sim.poll() is not None, "the simulator's end", 200)
     end(stop, threads)
     report = json.loads((part.folder / "report.json").read_text())
-    cluster.record.add("simulator", report=report)
+    cluster.record.add("agents", report=report)
     claim("P1", "the simulator's promises hold", not report["violations"], report["violations"])
     must("backup", backup := part.folder / "backup", "--cluster", cluster.admin)
     cluster.stop(*"abc")

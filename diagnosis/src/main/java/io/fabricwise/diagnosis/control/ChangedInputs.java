@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.control;
 
-import com.google.common.collect.Iterables;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
@@ -13,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what a replay's inputs have done since some time. Most of its lookups are one that it made
@@ -24,6 +25,9 @@ public final class ChangedInputs {
 
   private final RecordedState state;
   private final Set<String> switches;
+
+  /** The lookups that add a switch's name, in this field, to a wider one. */
+  private record Alike(Query wider, String field) {}
 
   /**
    * @param switches those that the replay has reached
@@ -38,34 +42,33 @@ public final class ChangedInputs {
    * some keys' versions as {@link RecordedState#versions} gives them.
    */
   public void each(Collection<Query> lookups, long since, Consumer<List<StateRecord>> action) {
-    Map<Query, List<Query>> byWider = new LinkedHashMap<>();
+    Map<Alike, List<Query>> groups = new LinkedHashMap<>();
     for (Query lookup : lookups) {
       if (lookup.device() != null && !state.isUnchangedSince(lookup, since)) {
-        byWider.computeIfAbsent(forAnySwitch(lookup), _ -> new ArrayList<>(1)).add(lookup);
+        groups.computeIfAbsent(alike(lookup), _ -> new ArrayList<>(1)).add(lookup);
       }
     }
-    state
-        .reads()
-        .<Map.Entry<Query, List<Query>>>each(
-            byWider.entrySet(),
-            alike -> {
-              if (alike.getValue().size() > FEW_SWITCHES) {
-                act(alike.getKey(), alike.getValue(), since, action);
-              } else {
-                state
-                    .reads()
-                    .<Query>each(alike.getValue(), one -> act(one, List.of(one), since, action));
-              }
-            });
+    BatchedReads reads = state.reads();
+    reads.<Map.Entry<Alike, List<Query>>>each(
+        groups.entrySet(),
+        group -> {
+          if (group.getValue().size() <= FEW_SWITCHES) {
+            reads.<Query>each(group.getValue(), one -> act(one, _ -> true, since, action));
+            return;
+          }
+          String field = group.getKey().field();
+          Set<@Nullable Value> names = new HashSet<>();
+          group.getValue().forEach(one -> names.add(one.filter().equal(field)));
+          act(group.getKey().wider(), key -> names.contains(key.find(field)), since, action);
+        });
   }
 
   private void act(
-      Query read, List<Query> lookups, long since, Consumer<List<StateRecord>> action) {
+      Query read, Predicate<Tuple.Key> wanted, long since, Consumer<List<StateRecord>> action) {
     List<StateRecord> versions = state.versions(read, since, false);
     Set<Tuple.Key> changed = new HashSet<>();
     for (StateRecord version : versions) {
-      if (version.time() > since
-          && Iterables.any(lookups, it -> it.matches(version.device(), version.tuple()))) {
+      if (version.time() > since && wanted.test(version.tuple().key())) {
         changed.add(version.tuple().key());
       }
     }
@@ -74,17 +77,18 @@ public final class ChangedInputs {
     }
   }
 
-  /** The lookup itself if it names no switch, or nothing else. */
-  private Query forAnySwitch(Query lookup) {
+  /** A lookup is alone if it names no switch, or nothing else. */
+  private Alike alike(Query lookup) {
     KeyFilter filter = lookup.filter();
-    for (int i = 0; i < filter.equalities(); i++) {
+    for (int i = 0; i < filter.equalities() && !lookup.whole(); i++) {
       if (filter.equalValue(i) instanceof Value.Text(String name) && switches.contains(name)) {
         KeyFilter wider = filter.withoutEquality(i);
-        return wider.equals(KeyFilter.ALL)
-            ? lookup
-            : new Query(lookup.device(), lookup.relation(), wider);
+        if (!wider.equals(KeyFilter.ALL)) {
+          return new Alike(
+              new Query(lookup.device(), lookup.relation(), wider), filter.equalField(i));
+        }
       }
     }
-    return lookup;
+    return new Alike(lookup, "");
   }
 }

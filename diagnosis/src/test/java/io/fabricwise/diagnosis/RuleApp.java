@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Runs the controller of a {@link TinyFabric} on the engine, beside the routes that it has. */
 final class RuleApp implements Listener<RecordId> {
@@ -156,6 +157,17 @@ final class RuleApp implements Listener<RecordId> {
   /** Adds a line, or edits the one with that key. */
   RecordId put(double at, Tuple line) {
     return take(line, write(at, Op.INSERT, line));
+  }
+
+  /** One edit of one line that writes several tuples. Returns the first one's id. */
+  RecordId putAll(double at, Tuple... tuples) {
+    Source line = new Source.Line("net.conf", 99, "r" + at, "ops", "as of " + at);
+    List<RecordId> ids =
+        Stream.of(tuples).map(tuple -> fabric.at(at).insert("config", tuple, line)).toList();
+    for (int i = 0; i < tuples.length; i++) {
+      take(tuples[i], ids.get(i));
+    }
+    return ids.getFirst();
   }
 
   /** Adds an input that describes the fabric, and so is never a cause. */

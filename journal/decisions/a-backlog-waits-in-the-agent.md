@@ -24,7 +24,7 @@ Every row is one run, and the host's speed varied by a third between them. The s
 From 0.6 s it is cut in proportion, by up to three quarters. A refused frame halves it, once in 0.6 s, and a full one makes the link rest for 0.1 s.
 Its floor is 512 bytes for each stream. If replies are still slow there, up to a second of that is taken for the way, as with slow disks.
 
-**The coordinator.** A replica that [owes a vote for too long](replication-protocol.md#slow-replicas) is left out only if it is three times as late as any other has lately been, or is returning. It keeps that place for 20 s.
+**The coordinator.** A replica that [owes a vote for too long](replication-protocol.md#slow-replicas) is left out only if it is three times as late as any other has lately been, or is returning. It keeps that place for 20 s. While one is returning, [no other gets it](../bugs/C5401-a-lagging-node-was-left-out-beside-a-returning-one.md).
 While any other is that late, its batches are refused unchecked. That makes no hole.
 
 ## What each step gained

@@ -81,6 +81,25 @@ class RejoiningTest extends Story {
     assertThat(confirmedOnIt(last)).isEqualTo(9);
   }
 
+  /** C5401. Left out, it would have holes too, and their streams would wait for the copying. */
+  @Test
+  void meanwhileAReplicaThatLagsIsWaitedFor() {
+    returnFarBehind(false, devices);
+    cluster.network.filter =
+        (from, to, message) ->
+            (from.equals(b.name) && message.hasVotes())
+                    || (to.equals(c.name) && message.hasCopies())
+                ? null
+                : message;
+    var _ = send(a, second(first));
+    time.runFor(600 * MILLISECOND);
+    var _ = send(a, second(devices.get(1)));
+    time.runFor(600 * MILLISECOND);
+
+    assertThat(attempt(a, second(last)).orElseThrow().getMessage()).contains("overloaded");
+    assertThat(a.log(new StreamId(last, 1, StreamKind.STATE)).entries).hasSize(1);
+  }
+
   @Test
   void whileAThirdIsDownWritesGoOn() {
     returnFarBehind(false, devices);

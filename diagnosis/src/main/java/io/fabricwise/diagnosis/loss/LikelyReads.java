@@ -37,7 +37,11 @@ public final class LikelyReads {
   private final long since;
   private final long until;
 
-  private LikelyReads(long since, long until) {
+  /** Routes are cited to the end of what was traced, which may be after the window. */
+  private final long traced;
+
+  private LikelyReads(long since, long until, long traced) {
+    this.traced = Math.max(until, traced);
     this.since = Math.max(0, since);
     this.until = until;
   }
@@ -52,13 +56,19 @@ public final class LikelyReads {
       return List.of();
     }
     Leak last = Collections.max(leaks, Comparator.comparingLong(Leak::to));
-    LikelyReads likely = new LikelyReads(leaks.getFirst().from() - Durations.TRANSIENT, until);
+    LikelyReads likely =
+        new LikelyReads(leaks.getFirst().from() - Durations.TRANSIENT, until, last.path().until());
     List<Branch> failing = last.path().at(Math.min(until, last.to() - 1)).failing();
     Set<String> own = new LinkedHashSet<>();
     List<Branch> first = failing.subList(0, Math.min(BRANCHES, failing.size()));
     if (!first.isEmpty()) {
       first.getFirst().hops().forEach(likely::addSearches);
       first.getFirst().hops().forEach(likely::addWiring);
+      if (first.getFirst().isBlocked()) {
+        // A search asks when it came. An entry for a whole pod is in no rack's slice.
+        Decision drop = first.getFirst().last();
+        likely.addKeyOf(drop.device(), drop.matched().getLast());
+      }
       for (Decision hop : last.path().likelyWorkingWay(first.getFirst())) {
         likely.addRoutes(hop);
         likely.addWiring(hop);
@@ -70,6 +80,9 @@ public final class LikelyReads {
       for (Decision hop : hops.subList(0, Math.min(OWN_HOPS, hops.size()))) {
         if (own.add(hop.device())) {
           likely.addRoutes(hop);
+        }
+        if (Leak.isDeadMember(leak.branch())) {
+          // Its origin shows whether the member was routed around.
           likely.addWiring(hop);
         }
       }
@@ -93,7 +106,8 @@ public final class LikelyReads {
 
   /** Also those that a filter hides, since a switch's routes are cited together. */
   private void addRoutes(Decision hop) {
-    add(hop.device(), Relations.ROUTE, KeyFilter.ALL.overlaps("dst", hop.part().dst()), since);
+    KeyFilter routes = KeyFilter.ALL.overlaps("dst", hop.part().dst());
+    selects.add(new Read.Select(hop.device(), Relations.ROUTE, routes, since, traced));
   }
 
   private void addSearches(Decision hop) {
@@ -104,9 +118,13 @@ public final class LikelyReads {
   private void addWiring(Decision hop) {
     for (Entry entry : hop.entries()) {
       if (WIRING.contains(entry.tuple().relation())) {
-        add(hop.device(), entry.tuple().relation(), KeyFilter.exactly(entry.tuple().key()), since);
+        addKeyOf(hop.device(), entry);
       }
     }
+  }
+
+  private void addKeyOf(String device, Entry entry) {
+    add(device, entry.tuple().relation(), KeyFilter.exactly(entry.tuple().key()), since);
   }
 
   private void add(String device, String relation, KeyFilter filter, long from) {

@@ -365,6 +365,9 @@ final class RackListings {
   }
 
   private List<Prefix> around(Listed rack) {
+    if (byPrefix.lowerKey(prefix(rack)) == null) {
+      return List.of();
+    }
     return IntStream.range(0, prefix(rack).length())
         .mapToObj(prefix(rack)::withLength)
         .filter(

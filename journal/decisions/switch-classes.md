@@ -84,6 +84,8 @@ The aims were 1 ms for a window, 1 ms for replays and 3 ms for a healthy pair. *
 
 The rest of a window is the dozen other switches. No part of that is over a fifth.
 
+[Less work in a storm](less-work-in-a-storm.md) tells what was done about these next.
+
 ## Live, and checks
 
 In the warm-up of the full load on one machine, tracing windows took 16.5% of questions' CPU at 16a35627, and 12.8% at 0664e5b6, which has the classes but not the changes to replays and to the feed's calls.

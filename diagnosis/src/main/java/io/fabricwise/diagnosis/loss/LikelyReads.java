@@ -4,16 +4,16 @@ import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.trace.Branch;
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.rules.forwarding.Decision;
-import io.fabricwise.rules.forwarding.Search;
+import io.fabricwise.rules.forwarding.Entry;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * What an answer about a window's last leak will probably read of the switches. The tables show the
@@ -27,11 +27,21 @@ public final class LikelyReads {
   /** About one for each plane. */
   private static final int BRANCHES = 4;
 
+  /** A switch makes a statement about every second, so older ones are read by themselves. */
+  private static final long STATEMENTS = 20 * Times.SECOND;
+
+  private static final Set<String> WIRING =
+      Set.of(Relations.MEMBER, Relations.LINK, Relations.ATTACHED);
+
   private final Set<Read.Select> selects = new LinkedHashSet<>();
   private final long since;
   private final long until;
 
-  private LikelyReads(long since, long until) {
+  /** Routes are cited to the end of what was traced, which may be after the window. */
+  private final long traced;
+
+  private LikelyReads(long since, long until, long traced) {
+    this.traced = Math.max(until, traced);
     this.since = Math.max(0, since);
     this.until = until;
   }
@@ -46,20 +56,34 @@ public final class LikelyReads {
       return List.of();
     }
     Leak last = Collections.max(leaks, Comparator.comparingLong(Leak::to));
-    LikelyReads likely = new LikelyReads(leaks.getFirst().from() - Durations.TRANSIENT, until);
+    LikelyReads likely =
+        new LikelyReads(leaks.getFirst().from() - Durations.TRANSIENT, until, last.path().until());
     List<Branch> failing = last.path().at(Math.min(until, last.to() - 1)).failing();
     Set<String> own = new LinkedHashSet<>();
     List<Branch> first = failing.subList(0, Math.min(BRANCHES, failing.size()));
-    for (Branch branch : first) {
-      Predicate<Search> wanted =
-          branch.equals(failing.getFirst()) ? _ -> true : LikelyReads::isOfRoutes;
-      branch.hops().forEach(hop -> likely.add(hop, wanted));
+    if (!first.isEmpty()) {
+      first.getFirst().hops().forEach(likely::addSearches);
+      first.getFirst().hops().forEach(likely::addWiring);
+      if (first.getFirst().isBlocked()) {
+        // A search asks when it came. An entry for a whole pod is in no rack's slice.
+        Decision drop = first.getFirst().last();
+        likely.addKeyOf(drop.device(), drop.matched().getLast());
+      }
+      for (Decision hop : last.path().likelyWorkingWay(first.getFirst())) {
+        likely.addRoutes(hop);
+        likely.addWiring(hop);
+      }
     }
+    first.forEach(branch -> branch.hops().forEach(likely::addRoutes));
     for (Leak leak : leaks) {
       List<Decision> hops = leak.branch().hops();
       for (Decision hop : hops.subList(0, Math.min(OWN_HOPS, hops.size()))) {
         if (own.add(hop.device())) {
-          likely.add(hop, LikelyReads::isOfRoutes);
+          likely.addRoutes(hop);
+        }
+        if (Leak.isDeadMember(leak.branch())) {
+          // Its origin shows whether the member was routed around.
+          likely.addWiring(hop);
         }
       }
     }
@@ -70,26 +94,40 @@ public final class LikelyReads {
     if (last.to() > until) {
       own.addAll(scope.destinations());
       own.addAll(Branch.switches(first));
-      own.forEach(likely::addStatements);
+      // A search asks what they had stated just before the loss, and what they have now.
+      long latest = Math.min(until, scope.history().mark(last.path().flow().src().tor()));
+      long from =
+          Math.clamp(
+              leaks.getFirst().from() - 1, latest - STATEMENTS, latest - Durations.TRANSIENT);
+      own.forEach(device -> likely.add(device, Relations.APPLIED, KeyFilter.ALL, from));
     }
     return List.copyOf(likely.selects);
   }
 
-  private static boolean isOfRoutes(Search search) {
-    return search.relation().equals(Relations.ROUTE);
+  /** Also those that a filter hides, since a switch's routes are cited together. */
+  private void addRoutes(Decision hop) {
+    KeyFilter routes = KeyFilter.ALL.overlaps("dst", hop.part().dst());
+    selects.add(new Read.Select(hop.device(), Relations.ROUTE, routes, since, traced));
   }
 
-  private void add(Decision hop, Predicate<Search> wanted) {
-    for (Search search : hop.searches()) {
-      if (wanted.test(search)) {
-        selects.add(
-            new Read.Select(hop.device(), search.relation(), search.filter(), since, until));
+  private void addSearches(Decision hop) {
+    hop.searches().forEach(look -> add(hop.device(), look.relation(), look.filter(), since));
+  }
+
+  /** Only the entries that it used are cited, and a group may have many more. */
+  private void addWiring(Decision hop) {
+    for (Entry entry : hop.entries()) {
+      if (WIRING.contains(entry.tuple().relation())) {
+        addKeyOf(hop.device(), entry);
       }
     }
   }
 
-  private void addStatements(String device) {
-    long from = Math.max(0, until - Durations.TRANSIENT);
-    selects.add(new Read.Select(device, Relations.APPLIED, KeyFilter.ALL, from, until));
+  private void addKeyOf(String device, Entry entry) {
+    add(device, entry.tuple().relation(), KeyFilter.exactly(entry.tuple().key()), since);
+  }
+
+  private void add(String device, String relation, KeyFilter filter, long from) {
+    selects.add(new Read.Select(device, relation, filter, Math.max(0, from), until));
   }
 }

@@ -23,4 +23,9 @@ Their time is below the floor, and reads as `expired`.
 
 **Since then,** `status` says when a node is at its limit of streams, and what to do (`LimitsTest.streamsOfANode`). That is no fix, and this limit is no price of a right answer: it still needs [another stored format](../decisions/next-stored-format.md).
 
-**Freeing is undone** for streams of changes, since it [lost records](L1475-restarted-peer-copies-a-freed-incarnation-back.md). So every incarnation counts towards the limit for good. [Ended streams](../decisions/ended-streams.md) has the figures and the design that would end this.
+**Freeing is undone** for streams of changes, since it [lost records](L1475-restarted-peer-copies-a-freed-incarnation-back.md). So every incarnation counted towards the limit for good.
+
+**Fixed by paging.** An ended stream of changes stays, but leaves the heap, and counts as a sixteenth. [Ended streams](../decisions/ended-streams.md) has the design, the figures and what is left.
+
+**Tests.** `PagingTest`, `PagingPropertyTest`, `SettledPastTest`, `ManyIncarnationsTest` and `ManyRestartsTest`. The expected failure in `RecoveryTest` demanded that such a stream be freed, which L1475 rules out.
+`PagingTest.anEndedIncarnationThatKeepsOneRecordForGoodLeavesTheHeap` has the same ten incarnations, and demands that the stream be collected and its record stay.

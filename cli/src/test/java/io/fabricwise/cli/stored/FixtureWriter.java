@@ -117,6 +117,15 @@ class FixtureWriter {
     churn("swept", now - 400 * DAY, 600);
     // Enough for merged runs of the index, and live sets.
     churn("busy", now - DAY, 17_000);
+    // The first two are paged out when the nodes stop.
+    for (int restart = 0; restart < 4; restart++) {
+      try (Agent agent = Agent.connect(cluster, new AgentOptions())) {
+        Device device = agent.device("restarted");
+        device.insert(note(restart), Source.INVENTORY);
+        device.restated();
+        assertThat(agent.flush(PATIENCE)).isTrue();
+      }
+    }
     assertThat(Simulator.run(ScenarioReader.parse("fixture", SCENARIO), cluster, _ -> {}).held())
         .isTrue();
     new Members(cluster, _ -> {}).add(cluster.map().members().getFirst().inZone("east"));
@@ -142,7 +151,7 @@ class FixtureWriter {
     note("why", pair, "verdict", "complete", "causes", "confirmed");
     note("traffic", pair, "spans", "gaps");
     noteLastPacket(pair);
-    for (String device : List.of("config", "swept")) {
+    for (String device : List.of("config", "swept", "restarted")) {
       note("export", Map.of("device", device), "lines", "incomplete");
     }
     for (long seq : List.of(100, 9_000, 16_990)) {

@@ -67,3 +67,12 @@ The copies that it owed counted only as 16 questions ahead, and its peers had 32
 
 Five recorders refused 352 questions at the pause. A credential becomes a flood when one of its questions has waited 6 s, and there most had waited 5, behind other questions. That rule is unchanged.
 The first to pass 6 s were outliers, as those that queue twice are.
+
+## What has been measured
+
+Only C5300 has a run at real size by itself. The other changes' figures above are the costs that they remove, from the recordings before them.
+
+Two runs of 400 switches on three overloaded cores had a slow disk, a pause and a kill. All 691 answers of each were right. No node's oldest frame was over 0.8 s old at the pause or the kill, and no word ran out then.
+Nodes worked on 1,086 requests with the fixed 300 ms, and on 902 with the limit that grows. The second build also had cheaper questions, so that is not this change's gain alone.
+
+A run of 1,424 switches on twelve shared cores collapsed before its first storm, so no small scenario here reproduces the storms. Its recorders took eight cores before the first question.

@@ -1,26 +1,19 @@
 package io.fabricwise.recorder.store;
 
-import io.fabricwise.model.history.KeyFilter;
-import io.fabricwise.model.history.Result;
-import io.fabricwise.model.history.Read;
-import io.fabricwise.model.StateRecord;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
 import static io.fabricwise.model.Times.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Result;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -28,6 +21,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,11 +142,16 @@ class PagingTest {
           return true;
         };
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      var others = Stream.of(read, checkpoint).map(it -> threads.submit(() -> repeat(it, over))).toList();
+      var others =
+          Stream.of(read, checkpoint).map(it -> threads.submit(() -> repeat(it, over))).toList();
       try {
         for (int i = 1; i <= Integer.getInteger("store.lateRecords", 200); i++) {
           if (i % 10 == 0) {
-            await().pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(1)).atMost(Duration.ofSeconds(60)).until(() -> third.current().isPagedOut());
+            await()
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(1))
+                .atMost(Duration.ofSeconds(60))
+                .until(() -> third.current().isPagedOut());
             third = third.current();
           }
           third.append(List.of(Batches.record(30 * SECOND + i, "late " + i)));

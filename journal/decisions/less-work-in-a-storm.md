@@ -37,6 +37,7 @@ The new side has none of the day's changes to the search, and lacks the exits an
 
 An earlier pair, with only the first four changes, gave 28.6 to 29.4, 34.4 to 27.7 and 34.0 to 28.1 ms. So times are good to about a tenth, and `wall` may have gained less.
 With everything, and the cheaper search, the storms allocate 4.6, 6.5 and 6.6 MB and make 3.2, 1.1 and 1.2 rounds. `FedAnswersTest` counts 2.1 rounds, from 2.6.
+With groups of two taken as wide, `IndexedAnswersTest` passed on 30 fresh incidents.
 
 In ms, by stage, from one profile before and one after all changes. They are of different runs:
 

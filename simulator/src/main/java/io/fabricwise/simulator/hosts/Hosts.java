@@ -14,9 +14,10 @@ import io.fabricwise.simulator.hosts.Call.Nothing;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -158,13 +159,23 @@ public final class Hosts implements AutoCloseable {
 
   /** Calls every share at once, and returns their replies in order. */
   public <Q, R> List<R> all(Call<Q, R> call, Q request) {
+    return some(IntStream.range(0, count), call, request);
+  }
+
+  /** The same for these shares only. */
+  public <Q, R> List<R> some(IntStream shares, Call<Q, R> call, Q request) {
+    return sendTo(shares, call, request).stream().map(Hosts::await).toList();
+  }
+
+  /** Does not wait for the other shares. */
+  public <Q, R> List<CompletableFuture<R>> sendTo(IntStream shares, Call<Q, R> call, Q request) {
     // This share comes last, so that the others work meanwhile.
-    List<CompletableFuture<R>> replies = new ArrayList<>();
-    IntStream.range(0, count)
-        .filter(share -> share != here)
-        .forEach(share -> replies.add(send(share, call, request)));
-    replies.add(here, send(here, call, request));
-    return replies.stream().map(Hosts::await).toList();
+    Map<Integer, CompletableFuture<R>> replies = new TreeMap<>();
+    shares
+        .boxed()
+        .sorted(Comparator.comparing(share -> share == here))
+        .forEach(share -> replies.put(share, send(share, call, request)));
+    return List.copyOf(replies.values());
   }
 
   public <R> List<R> all(Call<Nothing, R> call) {

@@ -131,6 +131,9 @@ public final class Statements {
       long through = close(timeStands);
       workers.send(now);
       switches.mark(Progress.applied(through), now);
+      if (timeStands) {
+        switches.awaitMarkers();
+      }
       switches.distinctDelays().forEach(delay -> moments.add(now + delay));
     }
     if (timeStands && (taken || marked)) {

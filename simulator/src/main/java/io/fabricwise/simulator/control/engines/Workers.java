@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +139,13 @@ public final class Workers {
     return requireNonNull(own.get(number));
   }
 
+  /** Those that have a worker. Of a thousand, one or another is always slow to reply. */
+  private IntStream shares() {
+    return IntStream.range(0, division.workers())
+        .map(worker -> division.shareOf(worker, hosts))
+        .distinct();
+  }
+
   /** A small fabric runs on one thread, so that its record numbers repeat from run to run. */
   private <T> Stream<T> each(Collection<T> items) {
     return isLarge() ? List.copyOf(items).parallelStream() : items.stream();
@@ -171,19 +179,21 @@ public final class Workers {
 
   /** {@link RuleRunner#settledAt} for every engine of every share. */
   List<List<Double>> settledAt(double seconds) {
-    return hosts.all(SETTLED, new Moment(seconds, network.now())).stream()
+    return hosts.some(shares(), SETTLED, new Moment(seconds, network.now())).stream()
         .flatMap(List::stream)
         .toList();
   }
 
   /** The switch-table changes that all shares' harmless edits have led to so far. */
   long backgroundChanges() {
-    return hosts.all(EDITED).stream().mapToLong(Long::longValue).sum();
+    return hosts.some(shares(), EDITED, Call.Nothing.NOTHING).stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   /** Returns once the workers of every share have recorded and sent all that is due. */
   void send(double seconds) {
-    hosts.all(SEND_DUE, new Moment(seconds, network.now()));
+    hosts.some(shares(), SEND_DUE, new Moment(seconds, network.now()));
   }
 
   /** Returns once the workers and the switches of every share have done all that is due. */

@@ -45,6 +45,8 @@ Bytes are counted without the packets that were saved. After the squeeze, change
 
 Bounding what may be sent twice for being late by the windows, and not by 4 MiB for each agent, took the second row from 19.4 s and 78 MB to that.
 
+With 95 agents on their own hosts, the first load had saved 14 of its 37 million records after four and a half minutes. It now takes 59 to 83 s.
+
 ## What went wrong on the way
 
 - **The first window began at 512 KiB, and only slow replies cut it.** That suits three agents. A thousand would have sent eight times what a coordinator admits, and been refused at once, which is not slow.
@@ -56,6 +58,8 @@ Bounding what may be sent twice for being late by the windows, and not by 4 MiB 
 ## Costs, and what is left
 
 - While two replicas are slow, writes go at the pace of the slower, where they used to go on until the holes stopped them.
+- In the seeded simulation, with two of five nodes five times slower than the rest, a backlog took 48 s where about 30 would do, and was sent 2.4 times. With all alike it took 22 s, and was sent 1.3 times.
+- A frame that has been sent again elsewhere fills its link's window until it is answered, so streams that are routed there meanwhile wait for it.
 - After a long quiet, a burst takes a few more round trips.
 - Packets are refused while a replica's changes lag by 0.5 s, and each refusal has cost its bytes. Their retries now back off to 2 s.
 - Holes on two replicas still arise, from rounds that time out and from nodes that are taken for down.

@@ -82,7 +82,7 @@ So a key that one step had read went unnoted when another found it in a memo. [W
 
 | | Effect |
 |---|---|
-| Repeated questions about one pair | They lose the 12 to 26% of their searches' time that is measured above. In the live run at 7ff144fe, hits were 6% of the searches' CPU in the storms' seconds |
+| Repeated questions about one pair | They lose the 12 to 26% of their searches' time that is measured above. In a live run at half load (c910bd94), judgements were 21% of the searches' CPU when steady, and 2 to 7% in the storms. What whole searches cost in their place was not measured live |
 | A storm's questions | They no longer note keys or build a judgement that nobody asks for. That was 2.3% of the live search for `Judgement.of`, and a pass with it took up to 0.9 MB more |
 | The heap | A hundredth of it is free again |
 | The code | 450 lines in three classes, and calls in twelve others |

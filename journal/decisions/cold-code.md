@@ -52,6 +52,7 @@ The chosen node was the cheapest of the four in first questions and in storms, i
 The two tiers' thresholds were lowered together, so their shares are not known. The killed node kept the defaults in these runs.
 
 **A start costs more.** `cluster up` with one empty node, on two cores of a busy machine, three times each in turn: the node took 6.4 to 6.8 s of CPU for 4.2 to 5.2, and the command 5.1 to 5.4 s for 4.1 to 4.9.
+In [whole runs](../runs/oncall-cb6940d.md), with other changes too, a restart took 5.1 to 5.7 s for 3.8 to 5.5. One node's compiled code peaked at 90 to 93 MiB for 85 to 86, of the 240 that it may have.
 
 [An earlier trial](jvm-options.md) of the second tier's thresholds saw nothing. It judged by a node's cores over the whole run, of which storms' questions are a few percent.
 

@@ -71,6 +71,7 @@ The first to pass 6 s were outliers, as those that queue twice are.
 ## What has been measured
 
 Only C5300 has a run at real size by itself. The other changes' figures above are the costs that they remove, from the recordings before them.
+All but the growing limit were in cb6940d9, whose [three runs at half load](../runs/oncall-cb6940d.md) had a p99 with a node down of 266, 298 and 712 ms, against 4,270, 1,739 and 905. That commit also has cheaper questions and recording.
 
 Two runs of 400 switches on three overloaded cores had a slow disk, a pause and a kill. All 691 answers of each were right. No node's oldest frame was over 0.8 s old at the pause or the kill, and no word ran out then.
 Nodes worked on 1,086 requests with the fixed 300 ms, and on 902 with the limit that grows. The second build also had cheaper questions, so that is not this change's gain alone.

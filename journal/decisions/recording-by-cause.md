@@ -71,9 +71,12 @@ At half load, a return read 5 GB from the disk to copy 1.3, and took 66 s in pla
 | Copy from two peers, and not four | Not built. It halves the bytes, and the disks that work at once |
 | Write through the page cache from 6 s after a neighbour goes down, until it has caught up, for two minutes at most | Chosen. It costs [up to 0.7 cores](storing-in-place.md#packets-go-past-the-page-cache) meanwhile, where reading took 0.4 to 0.5 |
 
+**Its gain was not measured alone.** With it and much else, [catching up at half load](../runs/oncall-cb6940d.md) took 15, 24 and 17 s, against 49, 19 and 21. No run with it has met a slow disk.
+
 ## Wrong guesses, and what was left
 
 - A buffer for each thread's journal records saved 55 MB a second and cost 24 ms. It was taken out.
 - Reusing the arrays of peers' messages would save 360 MB a second, and under 0.1 cores (estimate). Early batches and decoded offers point into them, so a mistake would corrupt records in silence. It was not built.
+- Resent batches are still decoded to be compared. That took 14% of a full replication thread in [C5401](../bugs/C5401-a-lagging-node-was-left-out-beside-a-returning-one.md).
 - Indexing only the replica that is read would move that work into the first questions after a death.
 - Running a coordinator's held-back part ahead of its queue would shorten rounds while a node is dead. Its votes would then pass each other, which `Credit` takes for a loss.

@@ -40,6 +40,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -65,7 +66,13 @@ class StoredDataTest {
   private LocalCluster running;
 
   static List<Path> releases() throws IOException {
-    return MoreFiles.listFiles(Fixture.KEPT);
+    return everyOther(0);
+  }
+
+  /** All of them in one JVM would take longer than the rest of the tests together. */
+  static List<Path> everyOther(int first) throws IOException {
+    List<Path> all = MoreFiles.listFiles(Fixture.KEPT).stream().sorted().toList();
+    return IntStream.range(0, all.size()).filter(i -> i % 2 == first).mapToObj(all::get).toList();
   }
 
   @BeforeEach

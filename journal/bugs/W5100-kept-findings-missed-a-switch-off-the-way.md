@@ -9,6 +9,6 @@ A node that was asked before they arrived named one cause, and went on doing so 
 
 **Fix.** The findings also rest on every device that the question had read by then. They are not kept while one of those is behind.
 
-**Left.** The first answer is complete, though the late spine changes it: [W5101](W5101-a-late-device-can-hide-a-joint-cause.md).
+**Left.** The first answer was complete, though the late spine changes it: [W5101](W5101-a-late-device-can-hide-a-joint-cause.md).
 
 **Test.** `SharedFindingsTest.alsoWhenASwitchThatOnlyAnIdleReplayHasReadCatchesUp` fails without the fix.

@@ -56,9 +56,11 @@ final class UnheardPremises {
         String device = lookup.device();
         if (device == null || found.contains(device)) {
           continue;
-        } else if (++guesses > MAX_GUESSES) {
+        }
+        if (++guesses > MAX_GUESSES) {
           return found;
-        } else if (saves(opposite(device, lookup), trial)) {
+        }
+        if (saves(opposite(device, lookup), trial)) {
           found.add(device);
         }
       }

@@ -20,6 +20,34 @@ L600's passed because its cause was never shown, so it did not reach its moment.
 | C830 | Its copy could not find its scenario. It is about speed | Not judged |
 | N98, N99's `tc` filter | They need debootstrap, and a script for QEMU that is not beside them | Not judged |
 
+### The rest, at d9faee12
+
+A model then ran those that had not passed, on three busy cores. **None showed its bug,** so the product needed no fix.
+
+| Script | How it ran | Result |
+|---|---|---|
+| C9003, C9004 | As `resend_after_pause` and `resend_after_cut` | Both hold |
+| C830 | Unchanged, on four cores | 599 of 599 questions right |
+| Both of C64, and C65 | After `checks/port-to-after-seq` | Pass |
+| C66, C68, C69 | Unchanged | Pass |
+| C67 | Unchanged, but by itself: its 1,000 starts outlast the runner's limit | No start died. That does not prove the race gone, least of all on so few cores |
+| L74 | No longer retired. `checks/port-to-floors` changes its one wait, [as was checked before](../bugs/records-unseen.md#l74) | Passes: 216 of 216 lists whole |
+| Both of N98 | Unchanged, on Debian 13 from debootstrap | Pass, with all five cases |
+| N99's `tc` filter | Unchanged, with `lab-qemu.sh` copied beside it | Passes |
+
+| Scripts | In all | Pass, as they are or restated | Retired | Not run |
+|---|--:|--:|---|---|
+| Of the bugs found in ca6e27d9 | 11 | 8 | | C9005 to C9007 |
+| Of those that it fixed | 93 | 89 | C673, C703, C706, C685 | |
+| Of earlier bugs | 40 | 40 | | |
+
+Most of those passes are the first run's. Eighteen were run again, since [paging](../decisions/ended-streams.md) touches sweeps and restarts, and passed:
+C9009, N9008, N9036, W9001, W9002, W9035, C603, L601, L604, L605, L704, W757, W763, W788, L71, L72, L73 and W201.
+`demo`, `lab frr` and `lab ovs` named their causes from a fresh clone of that commit; that of `lab ovs` is a likely one.
+
+`StoredDataTest` passed with the fixture `ca6e27d9.zip`, and with a second one that ca6e27d9's own `FixtureWriter` wrote for this run and that was not kept.
+Each has data folders, a backup, a spool, exports and saved evidence. The test now also counts the spool's records, and records the exports into an empty cluster.
+
 ## Checks
 
 | Check | Now | Seen |

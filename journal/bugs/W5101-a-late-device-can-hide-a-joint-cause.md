@@ -29,4 +29,5 @@ It has not been measured in a live run, or on real routers.
 
 **Left.** [W5102](W5102-only-late-records-lead-to-a-joint-cause.md).
 
-**Test.** `LateJointCauseTest`, which also has two late spines that must not be named.
+**Test.** `LateJointCauseTest.aLateSpineIsNamedIfItsPortMayHaveGoneDown` fails without the fix, and two other cases have a late spine that must not be named.
+The case of a port that may have come up passes without the fix too, so no test needs the guess that takes a tuple away.

@@ -64,3 +64,6 @@ Told that it had 32 cores, its generated half used 296 s of CPU and had three fu
 We guessed that the serial collector would save CPU, and it did not: 223 s against 195.
 
 No test, seed or limit changed. The price is 27 test JVMs at the peak in place of 24.
+
+On 12 cores, with 55cf3424, `PinnedAnswersTest` then took 133 s, `HardMomentsTest` 361 s and `MomentSurveyTest` 320 s. `StoredDataTest` had grown to 710 s, so its fixtures are now shared between two classes.
+The whole had not been timed on 32 cores when this was written.

@@ -1,6 +1,6 @@
 # What half an hour, a month and twice the load showed
 
-[docs/performance.md](../../docs/performance.md#long-runs-and-old-history) has the figures, and [retention](../decisions/retention.md#at-full-load) what changed in the sweep.
+[Another file](figures-before-0.2.0.md#long-runs-and-old-history) has the figures, and [retention](../decisions/retention.md#at-full-load) what changed in the sweep.
 
 ## A question that ended every node
 

@@ -1,7 +1,7 @@
 # What broke at each size
 
 All runs were on virtual machines whose traffic goes through a tunnel that uses their own cores, about one on a busy
-recorder. The code changed between the first runs of each size. [docs/scaling.md](../../docs/scaling.md) has the figures of the later curve, which is of one commit.
+recorder. The code changed between the first runs of each size. [Another file](scaling-8a6f2db.md) has the figures of the later curve, which is of one commit.
 
 ## 5 recorders of 4 cores: a store full of what it cannot seal
 

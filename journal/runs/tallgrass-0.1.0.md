@@ -33,4 +33,4 @@ most nodes have not yet met, while a recorder is dead. The variant's storm is de
 The [journal](holding-full-load.md) has the causes. The askers' connections are open beforehand, and the nodes
 have the compiler threads of [their own size](../../docs/scenarios.md).
 
-Packets outgrow their budget in this scenario, so their size is measured by [the benchmark](../../docs/performance.md#the-benchmark).
+Packets outgrow their budget in this scenario, so their size is measured by [the benchmark](figures-before-0.2.0.md#the-benchmark).

@@ -1,7 +1,7 @@
 # Where the main job's time goes
 
-`scenarios/oncall.yaml` did not hold in any run here. The machines are busy computing; their disks were at most 70% busy. The slowest 1% of questions are those of the storms that meet a fault.
-The newest table is [five recorders at 7ff144fe](#7ff144fe-full-size-on-five-recorders). No run failed a check of `durable`, `closed`, `fresh`, `no_silent_loss` or `deterministic`.
+The whole of `scenarios/oncall.yaml` did not hold in any run here; [half of it does](oncall-cb6940d.md). The machines are busy computing; their disks were at most 70% busy. The slowest 1% of questions are those of the storms that meet a fault.
+The newest table is [at 21b97efb](#21b97efb-full-size). No run failed a check of `durable`, `closed`, `fresh`, `no_silent_loss` or `deterministic`.
 
 ## The questions, written before the runs
 
@@ -189,9 +189,49 @@ The question, as for fad43ac6: does recording survive the kill at full load, whe
 These are single runs on other machines. **The slowest 1% were all in the storm at the pause, behind other questions:** four nodes gave questions 5.5 cores, at 43 ms each, and their threads waited for 13 more.
 The simulator's hosts offered packets up to 18 s late, which was not traced. They had been on time at fad43ac6.
 
+## 21b97efb: full size
+
+The question: with cheaper questions, a short takeover and agents that keep their backlog, does the full load hold on five machines, or on one? Neither does. These are single runs.
+
+**Five recorders and six simulator hosts.** All 21,776 answers were right and all was recorded. Cores are of one recorder's 8, with its tunnel.
+
+| Phase | Seconds | Questions: 50%, 90%, 99%, last | Acknowledgements in the median second: 50%, 90%, 99% | Cores computing, in the kernel, idle on disk, idle | Sent; written, MB/s | Disk busy |
+|---|--:|---|---|---|---|--:|
+| Warm-up | 40 | 40, 105, 271, 930 | 38, 74, 121 | 2.4, 1.3, 0.1, 4.1 | 97; 100 | 20% |
+| Steady | 94 | 35, 89, 216, 802 | 52, 99, 147 | 2.5, 1.4, 0.1, 3.7 | 119; 132 | 23% |
+| Storms | 12 | 135, 1,335, 1,694, 2,035 | 70, 145, 189 | 3.8, 1.4, 0.1, 2.5 | 119; 128 | 21% |
+| One dead | 40 | 33, 680, 1,471, 2,315 | 75, 153, 215 | 3.2, 1.6, 0.1, 2.9 | 126; 139 | 23% |
+| Returning | 32 | 46, 115, 272, 770 | 131, 253, 361 | 3.0, 1.5, 0.1, 3.2 | 122; 135 | 19% |
+| One paused | 12 | 51, 109, 177, 441 | 112, 232, 357 | 3.2, 1.3, 0.1, 3.2 | 126; 131 | 20% |
+| Resumed | 10 | 56, 118, 241, 423 | 105, 190, 287 | 2.8, 1.5, 0.2, 3.3 | 118; 137 | 26% |
+
+| | At 7ff144fe | Now | Limit, counted as above |
+|---|--:|--:|--:|
+| Recorders' cores, steady | 17.7 | 16.8 | 2.3 |
+| A steady question: typical; slowest 1% | 37; 320 ms | 35; 216 ms | 7 ms |
+| A question's CPU: steady; in storms | 24; 32 ms | 19; 21 ms | 1.1 ms |
+| The storms at 80 and 118 s: all answered after | 3.2 s, 5.5 s | 3.6 s, 3.7 s | 2 s |
+| A steady acknowledgement: typical; slowest 1% | 75; 246 ms | 52; 147 ms | 12 ms |
+| The killed node: caught up | 36 s | 32 s | 20 s |
+
+The slowest 1% were all in the storms at 80 and 118 s, behind other questions. In storms the compilers took 3.6 cores, as many as the questions.
+**The storm at the pause proves nothing:** the scenario's steps were 8 s late, so it came before its fault. The host of share 0 had lost over 3 of its 8 cores. The late packets at 7ff144fe also had a saturated host, with 0.8 cores stolen.
+
+**One machine.** It refused 3,141 questions (78% before, 14% now), left 956 excusably incomplete, and recorded 94% (32% before). Overload no longer lasts: after each storm it came back to the full rate.
+
+| Phase | Right answers: 50%, 90%, 99%, last | Refused | Recorders' cores: all; questions; collector; compilers | The simulator's | Idle |
+|---|---|--:|---|--:|--:|
+| Steady | 68, 310, 843, 2,161 | 0 | 18.9; 3.2; 1.4; 2.8 | 8.6 | 2.6 |
+| Storms | 346, 1,504, 2,329, 4,147 | 0 | 19.9; 5.4; 0.9; 2.8 | 8.1 | 1.8 |
+| One dead | 525, 2,124, 2,856, 6,958 | 970 | 20.4; 4.5; 3.4; 1.9 | 8.9 | 1.1 |
+| Returning | 135, 502, 2,193, 13,746 | 217 | 20.5; 2.8; 3.5; 2.0 | 7.9 | 1.4 |
+| One paused | 6,584, 10,843, 13,720, 13,720 | 1,393 | 18.5; 1.5; 3.1; 1.7 | 9.1 | 2.0 |
+| Resumed | 962, 2,361, 2,945, 3,110 | 561 | 21.5; 2.7; 3.8; 2.3 | 7.7 | 0.9 |
+
 ## What stands in the way
 
-1. **A storm's question**, at 32 to 48 ms of CPU. 350 come in a second, which is 11 to 17 cores. [Alike switches](../decisions/switch-classes.md) and [judging once](../decisions/judging-an-outage-once.md) hardly helped storms, whose askers have different sources.
-2. **Cold code.** A node's first questions cost 48 to 63 ms on a full machine, and the compilers take 2.5 cores then. On one machine at full load, recording and the simulator leave 7.6 cores, and those questions want over 10.
-3. **Overload still feeds itself.** Resends and copies raise what is sent from 480 to 790 MB a second, and a question makes 9 to 15 rounds.
-4. **Recording's CPU:** 16 cores on one machine, of which 11 remain at a twentieth of the changes. One thread a node replicates, at 68% on a good machine and saturated on a slow one.
+1. **One machine has no spare cores.** Recording takes 15 and the simulator 8 before any question. [Recording's cores by cause](../decisions/recording-by-cause.md) has no single large part.
+2. **The collector, once a node is down.** It goes from 1.4 cores to 3.5 with heaps of 6 GiB, and single pauses reached 2.5 s. What survives was not broken down.
+3. **A storm's question** takes 21 to 35 ms of CPU, and 350 come in a second. Its askers have different sources, and share no search.
+4. **The compilers** take 2 to 3.6 cores for the whole run. [Compiling sooner](../decisions/cold-code.md) made questions cheaper on 32 shared cores; on a node's own 8 its cost was not measured alone.
+5. **Each agent's cost.** [A thousand machines](a-thousand-machines.md) failed at a quarter of the load.

@@ -29,7 +29,7 @@ The fix of W5101 came later, and was only read. After its 32 guesses it leaves t
 | Commit | Held | Did not |
 |---|---|---|
 | 9997968b | `small_fabrics` | `frozen`: [W5700](../bugs/W5700-unchecked-time-after-a-freeze.md), since fixed |
-| dcb318b0 | `overload`, `heavy_drain` and `clocks`, on 12 cores of their own. `indexed` | `frozen` and `frozen_long`: P12 and P92 in 8 replies, each just after a zone woke and took the third node for down. That is [W1518](../bugs/W1518-zone-frozen-for-long-vouches-for-its-old-time.md), here also after only 6 s |
+| dcb318b0 | `overload`, `heavy_drain` and `clocks`, on 12 cores of their own. `indexed` | `frozen` and `frozen_long`: P12 and P92 in 8 replies, each just after a zone woke and took the third node for down. That is [W1518](../bugs/W1518-frozen-zone-vouches-for-its-old-time.md), here also after only 6 s |
 | 0d97882c | `twin_faults`, `late_spools`, `late_gaps`, `agents_in_faults` | |
 | 23958795 | `twin_restarts`, `old_incarnations` | |
 | 55cf3424 | `lagging_homes`, `sweeps`, `swept_ids`, `upgrade_in_sweeps` | `citations` held for 9 of its 10 turns, and met the check's limit of 600 s at a load average of 190. `twin_upgrade` did not end, for lack of a build of 1c5b57d |

@@ -27,7 +27,11 @@ None was named in 312 searches, of the pinned on-call questions and some of the 
 
 It has not been measured in a live run, or on real routers.
 
-**Left.** [W5102](W5102-only-late-records-lead-to-a-joint-cause.md).
+**Left.** [W5102](W5102-only-late-records-lead-to-a-joint-cause.md). Review also found three limits of the fix:
+
+- After 32 guesses it stops, and leaves the answer complete.
+- Guesses spend the question's own work budget. Near a limit, they can turn a proven cause into an incomplete answer.
+- A made-up tuple can reach `deviations().unlocated`, and make an answer incomplete without need.
 
 **Test.** `LateJointCauseTest.aLateSpineIsNamedIfItsPortMayHaveGoneDown` fails without the fix, and two other cases have a late spine that must not be named.
 The case of a port that may have come up passes without the fix too, so no test needs the guess that takes a tuple away.

@@ -12,6 +12,7 @@ import com.google.common.base.Joiner;
 import com.google.common.io.MoreFiles;
 import io.fabricwise.agent.Agent;
 import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.client.Channels;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.Members;
@@ -30,6 +31,9 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.recorder.backup.Restore;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,6 +95,7 @@ class StoredDataTest {
   void itsNodesAnswerAsTheyDidAndGoOnWorking() throws Exception {
     ClusterFolder cluster = withNewPortsAndKeys(ClusterFolder.read(fixture.cluster()));
     start(cluster);
+    awaitReady(cluster);
 
     for (ClusterFolder.Node node : cluster.nodes()) {
       assertReadings(ClusterApi.to(cluster).only(node));
@@ -243,6 +248,24 @@ class StoredDataTest {
     running.up();
   }
 
+  /** Nodes serve before they keep up with each other, and may then answer "unreachable". T5801. */
+  private static void awaitReady(ClusterFolder cluster) {
+    HttpClient http = Channels.http(cluster);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(
+            () -> {
+              for (ClusterFolder.Node node : cluster.nodes()) {
+                HttpRequest probe = HttpRequest.newBuilder(node.url().resolve("/ready")).build();
+                HttpResponse<String> reply = http.send(probe, HttpResponse.BodyHandlers.ofString());
+                assertThat(reply.statusCode())
+                    .as("%s: %s", node.name(), reply.body())
+                    .isEqualTo(200);
+              }
+            });
+  }
+
   private static ClusterFolder withNewPortsAndKeys(ClusterFolder old) throws IOException {
     List<ClusterMap.Member> members = new ArrayList<>();
     for (ClusterMap.Member member : old.map().members()) {
@@ -264,12 +287,14 @@ class StoredDataTest {
     assertThat(fixture.readings())
         .isNotEmpty()
         .allSatisfy(
-            reading ->
-                assertHolds(
-                    reading.path() + reading.parameters(),
-                    withoutNewOpenings(
-                        withoutCutIntervals(firstAnswer(reading, node)), reading.expected()),
-                    reading.expected()));
+            reading -> {
+              JsonNode reply = firstAnswer(reading, node);
+              assertHolds(
+                  "%s%s, missing %s: "
+                      .formatted(reading.path(), reading.parameters(), reply.get("missing")),
+                  withoutNewOpenings(withoutCutIntervals(reply), reading.expected()),
+                  reading.expected());
+            });
   }
 
   /** A node that has stalled for a second sends questions elsewhere until it keeps up again. */

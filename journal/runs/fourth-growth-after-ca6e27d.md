@@ -1,6 +1,6 @@
 # The fourth work after ca6e27d: half the load holds, and release 0.2.0
 
-**Half the on-call load [holds](oncall-cb6940d.md) on one machine. The whole load [does not](where-the-time-goes.md#21b97efb-full-size), on one or on five, and a quarter does not hold [from a thousand machines](a-thousand-machines.md).**
+**Half the on-call load [holds](oncall-56ab181.md) on one machine. The whole load [does not](where-the-time-goes.md#21b97efb-full-size), on one or on five, and a quarter does not hold [from a thousand machines](a-thousand-machines.md).**
 
 ## What was done
 
@@ -18,8 +18,10 @@
 ## Left open
 
 - **W5102:** a complete answer can omit a joint cause that only a late device's records lead to.
+- **[T5803](../bugs/T5803-a-repair-is-taken-as-applied-too-early.md):** one answer in twelve half-load runs was graded wrong, and its cause is not proved.
+- The [promise check](promise-check-21b97ef.md) was partial, and two of its checks failed. The fix of W5101 was only read by others, who found three limits in it. Nobody else tried C5802's fix, or a drain and overload on the last replication code.
 - Not built: slices, one link for each agent, `QuestionReader`, `OutageTable`, incidents at scale, tenants, ranges of ports, erasing a secret, several fabrics, and the timing of every command beside the peers. Two promise checkers remain.
-- Acknowledgements' p99 is 0.3 to 0.85 s at half load, against 40 ms, and the worst run's stall was not traced.
+- Acknowledgements' p99 is 0.1 to 0.85 s at half load, against 40 ms, and the worst run's stall was not traced.
 - Several changes have no gain of their own: deferring the store's work in a burst, shared syncs, cached packets for an absent neighbour, `LaggingHomes`, and most steps of the cheaper questions.
 - The first reader met four misleading messages, which were not changed.
 
@@ -29,6 +31,8 @@
 |---|---|---|
 | c12cafe | Error Prone | A test's `+=` on a volatile field |
 | 55cf342 | `RealFrrTest` | T5800: its own questions took longer than the ten seconds that a line has to be saved in |
+| 21b97ef | `RealFrrTest` again; `StoredDataTest`; the promise `expiry` | T5800, not yet mended there; T5801, whose cause is inferred; C5802, an old fault of the product |
+| 56ab181 | Nothing | It took 908 s on 32 cores, from 1,277 |
 
 ## What was learnt
 

@@ -57,3 +57,13 @@ Every edit that removed a line from a test since f3c83a8 was read.
 | `RealFrrTest` | Split in two. Only a prompt commit must now give a complete answer, where the old test demanded it after any delay |
 | `FedAnswersTest`, `StoredDataTest` | Stricter |
 | The rest | As strict |
+
+## At 56ab181, on cores of their own
+
+To test whether starvation was the cause, the three phases that had broken ran once more with the same seed, on 8 to 12 cores each and beside no build. Another model ran them, which had changed only names and the simulator.
+None of 170,845 acknowledged records was missing. P20, P31 and P32 did not break, so starvation probably was their cause. Two checks failed:
+
+| Check | Case | Cause |
+|---|---|---|
+| P29, in `crashes` | One question waited 1.58 s, on the new cluster and with no fault | Not traced. It is like C56 |
+| P10, in `disks` | Two `explain` answers gave an edit from 1.5 and 2 s later as a cause by key | Both were incomplete and named that edit's device, as [W1576](../bugs/W1576-cause-by-key-from-after-its-effect.md) chose. P10 speaks of complete answers, so the checker asks more than it does. The checker was not changed |

@@ -1,6 +1,6 @@
 # Where the main job's time goes
 
-The whole of `scenarios/oncall.yaml` did not hold in any run here; [half of it does](oncall-cb6940d.md). The machines are busy computing; their disks were at most 70% busy. The slowest 1% of questions are those of the storms that meet a fault.
+The whole of `scenarios/oncall.yaml` did not hold in any run here; [half of it does](oncall-56ab181.md). The machines are busy computing; their disks were at most 70% busy. The slowest 1% of questions are those of the storms that meet a fault.
 The newest table is [at 21b97efb](#21b97efb-full-size). No run failed a check of `durable`, `closed`, `fresh`, `no_silent_loss` or `deterministic`.
 
 ## The questions, written before the runs

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.fabricwise</groupId>
     <artifactId>fabricwise-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1-dev</version>
   </parent>
 
   <artifactId>fabricwise-page</artifactId>

@@ -1,9 +1,13 @@
 package io.fabricwise.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fabricwise.model.codec.Json;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -111,6 +115,53 @@ class AnswerWordsTest {
         .contains("no route for that address");
     shell.run("explain", "tor-0", "10.0.7").exits(2);
     shell.run("explain", "tor-0", "10.0.7.0/24").exits(2);
+  }
+
+  /** W6652. */
+  @Test
+  void withoutCountsNoPairIsSaidToHaveLostNothing() throws Exception {
+    assertThat(shell.run("losses", "--since", at(60), "--until", at(900)).exits(0).out())
+        .startsWith("An unknown number of rack pairs lost packets (")
+        .contains("rack 0 to rack 6: an unknown number denied by an ACL at tor-6");
+  }
+
+  /** W6654. */
+  @Test
+  void aPostMortemIsSavedThoughNobodyReadsTheAnswer() throws Exception {
+    Path html = shell.folder().resolve("post-mortem.html");
+    Process why =
+        start("why", "0", "6", "--since", at(60), "--until", at(900), "--html", html.toString());
+    why.getInputStream().close();
+    why.waitFor();
+    assertThat(html).content().contains("a.conf:106");
+  }
+
+  /** W6914. */
+  @Test
+  void aWatchThatPrintsKeepsItsStateInTheClusterFolder() throws Exception {
+    Process watch = start("watch");
+    try {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.exists(shell.clusterPath().resolve("watch-printed.json")));
+    } finally {
+      watch.destroyForcibly().waitFor();
+    }
+  }
+
+  /** N6916. */
+  @Test
+  void aPageThatAlertsCannotLinkToIsRefused() throws Exception {
+    for (String page : List.of("fabric.example", "https://fabric.example/#top")) {
+      assertThat(shell.run("watch", "--page", page).exits(2).err()).contains("--page");
+    }
+  }
+
+  private static Process start(String... arguments) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(Shell.java(Main.class, arguments)).redirectErrorStream(true);
+    builder.environment().put("FABRICWISE_CLUSTER", shell.clusterPath().toString());
+    return builder.start();
   }
 
   private static String why(String dst) throws Exception {

@@ -339,6 +339,7 @@ class RecordingTest {
   @Test
   void statusSaysSoWhenTooFewNodesAnswerToListEveryDevice() throws Exception {
     LocalCluster cluster = shell.cluster();
+    shell.pipe(line("counted", 1, "a") + progress("counted", 5), "record", "-").exits(0);
     try {
       cluster.kill("recorder-1");
       await()
@@ -347,6 +348,14 @@ class RecordingTest {
       cluster.kill("recorder-2");
       assertThat(shell.run("status", "--node", "recorder-0").exits(3).out())
           .startsWith("INCOMPLETE");
+      // W6653. The last node vouches for nothing once it has missed the others.
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .untilAsserted(
+              () ->
+                  assertThat(shell.run("status", "--node", "recorder-0").exits(3).out())
+                      .contains("devices have recorded.", "  unknown")
+                      .doesNotContain("state records", "has sent no progress", "from the start"));
     } finally {
       shell.run("cluster", "up").exits(0);
     }

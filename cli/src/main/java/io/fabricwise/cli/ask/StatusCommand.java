@@ -19,6 +19,7 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Status status = target.get("status", Map.of(), Status.class);
     output.print(status, () -> Listings.of(status));
-    return Output.exitCode(status.complete());
+    return Output.exitCode(
+        status.complete() && status.devices().stream().noneMatch(Status.Device::unknown));
   }
 }

@@ -89,11 +89,13 @@ public final class WhyCommand implements Callable<Integer> {
           save == null && !pair.hasOptions(),
           "saved evidence holds its own question: give --from without other options");
       Answer answer = diagnose(from);
-      int status = output.answer(answer, proof);
-      if (html != null) {
-        new PostMortem(answer, Map.of()).write(html);
+      try {
+        return output.answer(answer, proof);
+      } finally {
+        if (html != null) {
+          new PostMortem(answer, Map.of()).write(html);
+        }
       }
-      return status;
     }
     Map<String, String> question = pair.checked();
     return target.talk(api -> ask(api, question));
@@ -109,16 +111,20 @@ public final class WhyCommand implements Callable<Integer> {
       PrivateFiles.write(save, evidence);
       answer = diagnose(evidence);
     }
-    int status = output.answer(answer, proof);
-    if (!output.json && answer.verdict() == Verdict.NO_FAULT) {
-      showWays(api, waysOf(question, answer));
+    try {
+      int status = output.answer(answer, proof);
+      if (!output.json && answer.verdict() == Verdict.NO_FAULT) {
+        showWays(api, waysOf(question, answer));
+      }
+      return status;
+    } finally {
+      // The answer comes first, since this takes further questions. Its reader may have gone.
+      if (html != null) {
+        var report = new PostMortem(answer, question);
+        report.askAbout(api);
+        report.write(html);
+      }
     }
-    if (html != null) {
-      var report = new PostMortem(answer, question);
-      report.askAbout(api);
-      report.write(html);
-    }
-    return status;
   }
 
   /** The parameters of a trace of the same packets, at the end of the answer's window. */

@@ -78,18 +78,21 @@ public final class Listings {
   }
 
   public static List<String> of(LossList list) {
-    long idle = list.pairs().stream().filter(pair -> lostAtMost(pair) == 0).count();
-    long losing = list.pairs().size() - idle;
+    List<LossList.Pair> none = list.pairs().stream().filter(it -> lostAtMost(it) == 0).toList();
+    long uncounted = none.stream().filter(LossList.Pair::uncounted).count();
+    long idle = none.size() - uncounted;
+    long losing = list.pairs().size() - none.size();
+    String part = list.truncated() || !list.complete() ? "at least " : "";
     List<String> lines = new ArrayList<>(Words.limits(list.missing(), List.of()));
     lines.add(
-        Words.counted(list.complete(), list.truncated() ? "The worst " : "", losing, "rack pair")
+        Words.counted(
+                list.complete() && uncounted == 0,
+                list.truncated() ? "The worst " : "",
+                losing,
+                "rack pair")
             + " lost packets"
-            + (idle == 0
-                ? ""
-                : " and "
-                    + (list.truncated() || !list.complete() ? "at least " : "")
-                    + idle
-                    + " more would have")
+            + (idle == 0 ? "" : " and " + part + idle + " more would have")
+            + (uncounted == 0 ? "" : " (" + part + uncounted + " broken, with no counts)")
             + ", "
             + Words.window(list.window())
             + (list.truncated() ? " (--limit shows more)" : ""));
@@ -111,7 +114,11 @@ public final class Listings {
 
   private static String amount(LossList.Pair pair) {
     long most = lostAtMost(pair);
-    if (most == 0) {
+    if (pair.uncounted()) {
+      return most == 0
+          ? "an unknown number"
+          : String.format(Locale.ROOT, "at least %,d", pair.lost());
+    } else if (most == 0) {
       return "packets would be";
     }
     return most == pair.lost()
@@ -173,18 +180,31 @@ public final class Listings {
               + (status.copies() == 1 ? "one copy" : "two copies")
               + ", and cannot record while a node is down.");
     }
+    List<Status.Device> known = status.devices().stream().filter(it -> !it.unknown()).toList();
+    int unknown = status.devices().size() - known.size();
     List<Status.Device> troubled =
         status.devices().stream()
-            .filter(device -> device.lagging() || !device.gaps().isEmpty())
+            .filter(device -> device.unknown() || device.lagging() || !device.gaps().isEmpty())
             .toList();
-    lines.add(
-        String.format(
-            Locale.ROOT,
-            "%,d devices, %,d state records; %,d lagging, %,d with gaps",
-            status.devices().size(),
-            status.devices().stream().mapToLong(Status.Device::records).sum(),
-            troubled.stream().filter(Status.Device::lagging).count(),
-            troubled.stream().filter(device -> !device.gaps().isEmpty()).count()));
+    if (unknown > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "INCOMPLETE: too few nodes answer to say what %,d of %,d devices have recorded.",
+              unknown,
+              status.devices().size()));
+    }
+    if (unknown == 0 || !known.isEmpty()) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%,d %sdevices, %,d state records; %,d lagging, %,d with gaps",
+              known.size(),
+              unknown == 0 ? "" : "other ",
+              known.stream().mapToLong(Status.Device::records).sum(),
+              known.stream().filter(Status.Device::lagging).count(),
+              known.stream().filter(device -> !device.gaps().isEmpty()).count()));
+    }
     troubled.stream()
         .limit(LISTED_DEVICES)
         .forEach(device -> lines.add("  " + device.device() + trouble(device, status.time())));
@@ -194,11 +214,11 @@ public final class Listings {
     Status.Retention retention = status.retention();
     lines.add(
         "Kept: changes "
-            + kept(retention.changes())
+            + kept(retention.changes(), unknown == 0)
             + ", counts "
-            + kept(retention.counts())
+            + kept(retention.counts(), unknown == 0)
             + ", packets "
-            + kept(retention.packets()));
+            + kept(retention.packets(), unknown == 0));
     return lines;
   }
 
@@ -226,7 +246,9 @@ public final class Listings {
 
   private static String trouble(Status.Device device, Instant now) {
     String text = "";
-    if (device.lagging()) {
+    if (device.unknown()) {
+      text += "  unknown";
+    } else if (device.lagging()) {
       text +=
           device.completeThrough() == null
               ? "  has sent no progress"
@@ -244,7 +266,10 @@ public final class Listings {
     return text;
   }
 
-  private static String kept(@Nullable Instant since) {
-    return since == null ? "from the start" : "from " + Words.time(since);
+  private static String kept(@Nullable Instant since, boolean isOfAll) {
+    if (since == null) {
+      return isOfAll ? "from the start" : "from an unknown time";
+    }
+    return "from " + Words.time(since) + (isOfAll ? "" : " or later");
   }
 }

@@ -59,6 +59,14 @@ final class ChangeDrops {
     return part;
   }
 
+  /** When the last of its loss ended, or 0. */
+  long lostUntil() {
+    return parts.values().stream()
+        .flatMap(part -> part.claims().stream())
+        .mapToLong(Claim::to)
+        .reduce(0, Math::max);
+  }
+
   /** Empty if it may only shut headers that nobody uses. */
   Known<List<LossList.Drop>> count(Traffic traffic) {
     if (parts.isEmpty()) {

@@ -23,10 +23,20 @@ public record LossList(
     boolean truncated,
     boolean idleIncluded,
     List<Pair> pairs) {
-  /** {@code sent} is of the whole window. In a change's impact, the loss is that change's part. */
-  public record Pair(RackPair racks, long sent, long lost, List<Drop> drops) {
-    public static Pair of(RackPair racks, long sent, List<Drop> drops) {
-      return new Pair(racks, sent, drops.stream().mapToLong(Drop::packets).sum(), drops);
+  /**
+   * In a change's impact, the loss is that change's part.
+   *
+   * @param sent in the whole window
+   * @param uncounted whether its source keeps no counts, so that the figures are only lower bounds
+   */
+  public record Pair(
+      RackPair racks,
+      long sent,
+      long lost,
+      List<Drop> drops,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uncounted) {
+    public static Pair of(RackPair racks, long sent, List<Drop> drops, boolean counted) {
+      return new Pair(racks, sent, drops.stream().mapToLong(Drop::packets).sum(), drops, !counted);
     }
   }
 

@@ -48,6 +48,10 @@ public record Status(
    */
   public record Load(long delayMs, Map<String, Long> overloads) {}
 
+  /**
+   * @param unknown whether too few of its nodes answered, so that the other fields may lack
+   *     anything
+   */
   public record Device(
       String device,
       @Nullable Instant completeThrough,
@@ -55,7 +59,8 @@ public record Status(
       boolean retired,
       long incarnation,
       long records,
-      List<Gap> gaps) {}
+      List<Gap> gaps,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unknown) {}
 
   /**
    * A span of one of a device's streams that is not known.

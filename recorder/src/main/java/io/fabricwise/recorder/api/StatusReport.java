@@ -108,7 +108,8 @@ final class StatusReport {
             .flatMap(gaps -> gaps)
             .filter(_ -> !retired)
             .sorted(Comparator.comparing(Status.Gap::from))
-            .toList());
+            .toList(),
+        !Stream.of(coverage, counts, packets).allMatch(Coverage::reachable));
   }
 
   /** If there are too many, the oldest are joined into one, which only makes more time unknown. */

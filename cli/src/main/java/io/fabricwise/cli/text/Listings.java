@@ -81,7 +81,7 @@ public final class Listings {
     List<LossList.Pair> none = list.pairs().stream().filter(it -> lostAtMost(it) == 0).toList();
     long uncounted = none.stream().filter(LossList.Pair::uncounted).count();
     long idle = none.size() - uncounted;
-    long losing = list.pairs().size() - none.size();
+    int losing = list.pairs().size() - none.size();
     String part = list.truncated() || !list.complete() ? "at least " : "";
     List<String> lines = new ArrayList<>(Words.limits(list.missing(), List.of()));
     lines.add(

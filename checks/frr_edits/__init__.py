@@ -1,0 +1,1 @@
+"""Judges `check` and confirmed causes by random edits to the files of real FRR routers."""

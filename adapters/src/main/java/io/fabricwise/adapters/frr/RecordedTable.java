@@ -62,6 +62,12 @@ final class RecordedTable {
     return noted(listedAt);
   }
 
+  /** Says how much earlier than their date the changes of a listing may have been made. */
+  void listed(long at, long previous) {
+    Tuple listing = Tuple.of(Relations.LISTING, Map.of(), Map.of("previous", previous));
+    held.write(at, time -> device.insertAt(time, listing, Source.CLOCK));
+  }
+
   private long noted(long time) {
     latest = Math.max(latest, time);
     return latest;

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router whose table comes from its kernel's listings. */
 class ListedTableTest {
@@ -74,6 +75,31 @@ class ListedTableTest {
     List<StateRecord> routes = routesAfter(start, Frames.blackhole(RACK, Frames.STATIC));
     assertThat(routes.getFirst().time()).isEqualTo(start + SECOND / 10);
     assertThat(routes.getLast().rule()).isEqualTo("install");
+  }
+
+  /** N6116. A leaf comes back to a spine, whose discard is seen to go only afterwards. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLossIsProvenOnlyByAListingThatWasMadeWhileItLasted(boolean isListed) throws IOException {
+    Prefix gateway = fabric.address("spine-0", "leaf-0");
+    String pin = "ip route " + HALF + " " + gateway.addressText();
+    fabric.add("leaf-0", pin);
+    fabric.set("leaf-0", HALF, Frames.route(HALF, Frames.STATIC, List.of(gateway)));
+    fabric.add("spine-1", "ip route " + HALF + " blackhole");
+    fabric.set("spine-1", HALF, Frames.blackhole(HALF, Frames.STATIC));
+    fabric.start().pass(Duration.ofMinutes(1)).listFrom("spine-1");
+
+    fabric.remove("spine-1", "ip route " + HALF + " blackhole");
+    fabric.remove("leaf-0", pin);
+    fabric.readEdits().drop("leaf-0", HALF);
+    fabric.blink();
+    if (isListed) {
+      fabric.list("spine-1", fabric.now());
+    }
+    fabric.blink().drop("spine-1", HALF);
+    fabric.listAgain("spine-1").blink();
+
+    assertThat(fabric.why().loss() != null).isEqualTo(isListed);
   }
 
   private List<StateRecord> routesAfter(long start, byte[]... stillListed) throws IOException {

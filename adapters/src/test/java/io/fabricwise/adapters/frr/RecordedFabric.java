@@ -127,7 +127,7 @@ final class RecordedFabric {
 
   private void list(String router, KernelTable table) {
     listings.put(router, table);
-    fabric.advance(router, table, now);
+    fabric.advance(router, table, now, now);
     agent.device(router).vouchThrough(fabric.recordedThrough(router, now));
   }
 

@@ -12,17 +12,46 @@ import java.util.List;
 /**
  * A switch that is watched from outside has its changes dated as they are heard of. So the order in
  * which one change reached several such switches is not known, nor is any loss between the first
- * and the last.
+ * and the last. Nor is the order of two switches' changes that fall between the same listings.
  */
 public final class HeardOrder {
   private HeardOrder() {}
 
-  /** Whether the spell lies wholly within one change's spreading, so the tables do not prove it. */
+  /** Whether the tables do not prove the spell. */
   public static boolean mayExplain(Marks history, Ancestry ancestry, Spell spell) {
+    return spell.ended() - spell.began() <= Durations.TRANSIENT
+        && (liesWithinOneChange(history, ancestry, spell)
+            || spell.leaks().stream().allMatch(leak -> mayHaveEndedFirst(history, leak)));
+  }
+
+  /** Whether no listing of the switches that ended a leak was made while it lasted. */
+  private static boolean mayHaveEndedFirst(Marks history, Leak leak) {
+    List<String> beginners = leak.begunBy().stream().map(StateRecord::device).toList();
+    return !beginners.isEmpty()
+        && !leak.endedBy().isEmpty()
+        && leak.endedBy().stream()
+            .allMatch(
+                end ->
+                    !beginners.contains(end.device())
+                        && isWatchedFromOutside(history, end.device(), leak.from())
+                        && earliest(history, end) < leak.from());
+  }
+
+  /** The earliest time at which a change may have been made. */
+  private static long earliest(Marks history, StateRecord change) {
+    return history
+        .read(Read.Select.at(change.device(), Relations.LISTING, KeyFilter.ALL, change.time()))
+        .items()
+        .stream()
+        .mapToLong(listing -> listing.tuple().number("previous"))
+        .max()
+        .orElse(change.time());
+  }
+
+  private static boolean liesWithinOneChange(Marks history, Ancestry ancestry, Spell spell) {
     List<StateRecord> first = spell.leaks().getFirst().begunBy();
     List<StateRecord> last = spell.last().endedBy();
-    if (spell.ended() - spell.began() > Durations.TRANSIENT
-        || !spell.leaks().stream().allMatch(leak -> Leak.mayBeRerouting(leak.site().outcome()))
+    if (!spell.leaks().stream().allMatch(leak -> Leak.mayBeRerouting(leak.site().outcome()))
         || first.isEmpty()
         || last.isEmpty()
         || !isWatchedFromOutside(history, spell.last().site().device(), spell.began())) {

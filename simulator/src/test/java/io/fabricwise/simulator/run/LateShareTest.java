@@ -14,6 +14,7 @@ import io.fabricwise.wire.Batch;
 import io.fabricwise.wire.Frame;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -25,14 +26,11 @@ class LateShareTest {
   private final LongAccumulator firstDropsEnd = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator denyRecordedAt = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
-  /** Rack 0 is in share 0, and rack 7 and its aggs are in share 1. */
-  @Test
-  void aTrainThatWaitsForALateShareIsNotDroppedByALaterFilter() throws Exception {
-    Plan plan =
-        Plan.of(
-            ScenarioReader.parse(
-                "late",
-                """
+  private static Plan plan() {
+    return Plan.of(
+        ScenarioReader.parse(
+            "late",
+            """
                 duration_s: 600
                 fabric:
                   pod_groups: [{pods: 2, tors_per_pod: 4, planes: [0]}]
@@ -46,8 +44,37 @@ class LateShareTest {
                   questions:
                   - {id: wall, at: 600, src: 0, dst: 7, about: [0, 600], truth: {verdict: cause, symptom: acl_deny, causes: [deny], relation: single}}
                 """
-                    .formatted(DENY_AT)));
-    List<Playback> shares = DiscardedLoad.shares(plan, 2, this::look);
+                .formatted(DENY_AT)));
+  }
+
+  /** W6841. Only the switches themselves ask here, as after a pause that followed their order. */
+  @Test
+  void aSwitchAppliesNoChangeWhileASenderIsStillInAnOldSecond() throws Exception {
+    long sendersWentOn;
+    try (Playback only = DiscardedLoad.shares(plan(), 1, this::look).getFirst();
+        Hosts _ = only.simulation.hosts) {
+      only.load(_ -> {});
+      only.start();
+
+      var held = new AtomicLong();
+      only.simulation.network.withoutTraffic(
+          () -> {
+            await(() -> only.seconds() > DENY_AT + 1);
+            held.set(only.simulation.agents.now());
+          });
+      sendersWentOn = held.get();
+      await(() -> denyRecordedAt.get() < Long.MAX_VALUE);
+      only.finish();
+      only.simulation.flush("the run");
+    }
+
+    assertThat(denyRecordedAt.get()).isGreaterThan(sendersWentOn - Times.SECOND / 2);
+  }
+
+  /** Rack 0 is in share 0, and rack 7 and its aggs are in share 1. */
+  @Test
+  void aTrainThatWaitsForALateShareIsNotDroppedByALaterFilter() throws Exception {
+    List<Playback> shares = DiscardedLoad.shares(plan(), 2, this::look);
     try (Playback lead = shares.getFirst();
         Playback late = shares.getLast();
         Hosts _ = lead.simulation.hosts;

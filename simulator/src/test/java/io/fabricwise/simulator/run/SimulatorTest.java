@@ -1,7 +1,9 @@
 package io.fabricwise.simulator.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fabricwise.diagnosis.Evidence;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import java.nio.file.Files;
@@ -62,6 +64,19 @@ class SimulatorTest {
     assertThat(report.json().at("/misses"))
         .map(miss -> miss.at("/answer/verdict").asText())
         .containsExactly("no_fault");
+    assertThat(report.json().at("/wrong_grades"))
+        .singleElement()
+        .satisfies(
+            kept -> {
+              assertThat(kept.get("question").asText()).contains("false-one");
+              byte[] evidence = kept.get("evidence").asText().getBytes(UTF_8);
+              assertThat(
+                      Json.MAPPER
+                          .valueToTree(Evidence.repeat(evidence).answer())
+                          .at("/verdict")
+                          .asText())
+                  .isEqualTo("no_fault");
+            });
     assertThat(report.json().at("/recorded_share").asDouble()).isEqualTo(1);
     assertThat(report.json().at("/copies_restored_s").asDouble()).isPositive().isFinite();
     assertThat(report.json().at("/promise_checks")).hasSize(6).allMatch(count -> count.asInt() > 0);

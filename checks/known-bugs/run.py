@@ -21,10 +21,8 @@ CHECKOUT = HERE.parents[1]
 USUAL_MINUTES = 7
 ID = r"\b[CKLNSTW]\d+\b"
 RELEASES = ["285e041", "8018822", "1c5b57d"]
-# No fix is possible for these. The manual states what is assumed, and their tests stay.
-ASSUMED = {"K5", "K9", "K12", "K20", "W1518"}
-# These answers are true, and docs/limits.md says what they leave out. Their tests stay too.
-LIMITS = {"K4", "K13", "K14"}
+# These answers are as documented, and docs/limits.md says what they leave out. The test stays.
+LIMITS = {"K13"}
 EXPECTED = "fails, as expected"
 OUTCOMES = {0: "PASSES", 1: EXPECTED}
 
@@ -40,10 +38,12 @@ def mismatches() -> set[str]:
     listed = re.findall(ID, " ".join(re.findall(r"^- \*\*(.+?)\*\*", issues, re.MULTILINE)))
     tested = {script.name.partition("-")[0] for script in scripts()}
     for source in CHECKOUT.glob("*/src/test/**/*.java"):
-        tested.update(re.findall(rf'@ExpectedToFail\(\s*value = "({ID})', source.read_text()))
+        tested.update(
+            re.findall(rf'@ExpectedToFail\(\s*(?:value = )?"[^"]*?({ID})', source.read_text())
+        )
     for source in CHECKOUT.glob("page/src/test/ts/*.ts"):
         tested.update(re.findall(rf'test\.fail\(\s*(?:true, )?"({ID})', source.read_text()))
-    return tested.symmetric_difference([*listed, *ASSUMED, *LIMITS])
+    return tested.symmetric_difference([*listed, *LIMITS])
 
 
 def output_of(command: str) -> str:

@@ -1,4 +1,4 @@
-# T5803: the simulator may take a repair as applied too early (open)
+# T5803: the simulator may take a repair as applied too early
 
 **Found by** one of three [half-load runs](../runs/oncall-56ab181.md) of 21b97efb. One complete answer of 21,708 was graded wrong: "does not say that the loss is over". The answer was not kept, so **the cause is not proved**, and a fault of the product is not excluded.
 
@@ -17,3 +17,7 @@ For a switch on another agent than the controllers', the two agents' clocks coul
 A run's `--report` has each wrong answer under `misses`, so keep the report.
 
 **Test.** None.
+
+## Since then
+
+The cause above was shown, and is fixed: see [W6840](W6840-a-repair-is-stamped-before-its-switch-has-it.md). That run's own answer is gone, so for it this is a match and no proof.

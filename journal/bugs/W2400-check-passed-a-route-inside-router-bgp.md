@@ -6,6 +6,6 @@
 
 **Fix.** A static route or a prefix-list's entry ends the section. The lines below it are then plain text, and their statements are gone. A hunk that does not show those lines is refused, as for `end`. The watcher reads files in the same way, so it now records such a file as FRR loads it.
 
-**What is left.** Any other command of the top level is plain text, which makes `check` incomplete. A stray `exit` still passes: see W2401.
+**What is left.** Any other command of the top level is plain text, which makes `check` incomplete. Such a command just above a section's `exit` is worse than it looks: that `exit` then ends the whole file. See [W2401](W2401-check-passes-a-stray-exit.md).
 
-**Test.** `ConfigPatchTest`.
+**Test.** `ConfigPatchTest` and `FrrDialectTest`. The [seeded edits](../decisions/what-check-vouches-for.md) put such lines on real routers.

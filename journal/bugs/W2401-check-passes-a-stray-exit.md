@@ -11,4 +11,8 @@ It says "No pair would lose packets", and exits 0. Given that file, `vtysh -f` o
 
 **Options.** The reader could follow the sections inside `router bgp`. If its list missed one, the lines below it would no longer be recorded as statements. And a hunk may begin inside one, while `exit` lines are not recorded. Or `check` could be incomplete for a hunk that adds an `exit` above a line of the same section.
 
-**Fix.** The second, made wider: an added closing line is understood only at the end of a section that the same hunk adds, with its heading and body. Any other makes the check incomplete. The watcher still reads such a file as before. `ConfigPatchTest.aLineThatClosesNoNewSection*` has it; it was not tried on the lab.
+**Fix.** The second, made wider: an added closing line is understood only at the end of a section that the same hunk adds, with its heading and body. Any other makes the check incomplete. `ConfigPatchTest.aLineThatClosesNoNewSection*` has it.
+
+**The second fix.** That left the watcher reading such a file as before, and it had not met a router. Loading files into FRR 8.4.4 showed three more things. An `exit` outside any section ends the file, so every later line is refused. A command of the router's level, such as `neighbor X shutdown`, leaves the address family. And an old `exit` becomes stray when its heading moves or goes: the seeded edits moved `route-map OUT permit 50` up by one line, `check` passed, and 256 of 384 pings were lost.
+
+The reader now follows `exit`. It takes one for the end of an inner section if the line above is of a kind that stands in one, or is indented below a heading that it does not follow. It takes the file to end only just after a line that surely left every section. And `check` cannot tell if an edit leaves any closing line without its heading. `FrrDialectTest.anExitEndsItsSectionOrElseTheFile` and `ConfigPatchTest.aLineThatIsLeftWhereFrrMayRefuseItIsNotUnderstood` have these.

@@ -24,15 +24,16 @@ import org.junit.jupiter.api.io.TempDir;
  * Which recorded files a patch is laid over. An app reads the repository "live", but for x.conf.
  */
 class CheckDiffTest {
-  private static final long START = Times.of(Instant.now().minusSeconds(600));
+  private static long start;
 
   @TempDir static Path folder;
 
   @BeforeAll
   static void record() throws Exception {
+    start = Times.of(Instant.now().minusSeconds(600));
     Path cluster = new Shell(folder).clusterPath();
     new LocalCluster(LocalCluster.create(cluster, 1), List.of()).up();
-    try (Agent agent = Agent.connect(cluster, new AgentOptions().startAt(START))) {
+    try (Agent agent = Agent.connect(cluster, new AgentOptions().startAt(start))) {
       Device inventory = agent.device("inventory");
       Prefix rack = Prefix.parse("10.0.0.0/24");
       state(inventory, "rack", Map.of("rack", 0, "prefix", rack), Map.of("switch", "tor"));
@@ -44,14 +45,15 @@ class CheckDiffTest {
       declare(app, "line", "relation line(file: text, within: list, text: text).");
       declare(app, "seen", "relation seen(text: text).");
       for (String name : List.of("own", "both", "linked")) {
-        String rule = "%1$s: seen(@\"app\", T) :- line(@\"live\", \"%1$s.conf\", _, T).";
-        state(app, "rule", Map.of("name", name), Map.of("text", rule.formatted(name)));
+        String rule =
+            "%1$s: seen(@\"app\", T) :- line(@\"live\", \"%1$s.conf\", _, T).".formatted(name);
+        state(app, "rule", Map.of("name", name), Map.of("text", rule));
       }
       Device live = agent.device("live");
       List.of("own.conf", "both.conf", "linked.conf", "x.conf").forEach(it -> write(live, it));
       state(live, "file_link", Map.of("file", "x.conf"), Map.of("to", "linked.conf"));
       write(agent.device("spare"), "both.conf");
-      agent.advanceTo(START + 2 * Times.MINUTE);
+      agent.advanceTo(start + 2 * Times.MINUTE);
       assertThat(agent.flush(Duration.ofMinutes(1))).isTrue();
     }
   }
@@ -80,7 +82,7 @@ class CheckDiffTest {
     for (String file : files) {
       patch.append("--- a/%1$s\n+++ b/%1$s\n@@ -1 +1,2 @@\n log\n+shutdown\n".formatted(file));
     }
-    String at = Times.instant(START + Times.MINUTE).toString();
+    String at = Times.instant(start + Times.MINUTE).toString();
     return new Shell(folder).pipe(patch.toString(), "check", "--diff", "-", "--at", at);
   }
 

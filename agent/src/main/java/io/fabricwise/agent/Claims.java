@@ -53,6 +53,7 @@ final class Claims {
     // A stream that is gone altogether would read as a time in which the device held nothing.
     CompletableFuture<?>[] beginnings =
         lost.outboxes.stream()
+            .filter(gone -> gone.id.kind() == StreamKind.STATE || lost.isCounting())
             .map(gone -> outbox(gone.id, gone.began).recordBeginning())
             .toArray(CompletableFuture[]::new);
     Claim claim = new Claim(this, shared.clock(), lost.outboxes.get(0).id.device(), false);

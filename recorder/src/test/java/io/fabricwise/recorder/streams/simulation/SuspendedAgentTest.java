@@ -57,6 +57,8 @@ class SuspendedAgentTest extends Story {
     time.every(15 * MILLISECOND, this::poll);
     busy = open(agent);
     quiet = outcome(agent.open("tor-quiet"));
+    busy.countFrom(0);
+    quiet.countFrom(0);
     quiet.insert(tuple(0), null);
     changeFor(SECOND);
     time.every(MILLISECOND / 2, () -> cluster.machines.forEach(this::assertShowsNothingMisdated));

@@ -3,6 +3,7 @@ package io.fabricwise.recorder.streams.peers;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 
+import com.google.common.math.LongMath;
 import io.fabricwise.model.Baseline;
 import io.fabricwise.recorder.store.StreamStore.Lane;
 import java.util.HashMap;
@@ -19,6 +20,8 @@ public final class RoundTimes {
 
   /** For each coordinator, since some may be far away. */
   private final Map<String, Baseline> baselines = new HashMap<>();
+
+  private final Baseline farthest = new Baseline();
 
   private long smoothAt = Long.MIN_VALUE;
   private long sum;
@@ -47,6 +50,8 @@ public final class RoundTimes {
     }
     smoothAt = now + SMOOTHING;
     baselines.values().forEach(each -> each.onEcho(farthestPing, now));
+    var _ = farthest.onExchange(farthestPing);
+    farthest.onEcho(farthestPing, now);
     longerWay = baselines.values().stream().mapToLong(Baseline::lengthening).max().orElse(0);
     long before = delay;
     delay = rounds == 0 ? before - Math.ceilDiv(before, 8) : (before + sum / rounds) / 2;
@@ -62,6 +67,17 @@ public final class RoundTimes {
   /** The greatest {@link Baseline#lengthening}. Safe on any thread. */
   public long longerWayMicros() {
     return longerWay;
+  }
+
+  /**
+   * No less than a trip to any peer and a sync take when nothing is overloaded. The highest long
+   * before the first round.
+   */
+  public long longestWay() {
+    return baselines.values().stream()
+        .mapToLong(round -> LongMath.saturatedAdd(round.micros(), farthest.micros()))
+        .max()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** A timeout that is {@code least} while rounds are quick, and grows with them. */

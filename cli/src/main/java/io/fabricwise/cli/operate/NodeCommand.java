@@ -124,8 +124,9 @@ public final class NodeCommand {
     if (member) {
       members.drain(name);
       members.awaitEmpty(name);
-      members.remove(name);
     }
+    // Even if the map did not name it: only the keepers' leader knows that it is no member.
+    members.remove(name);
     new LocalCluster(members.folder(), List.of()).stop(name);
     CredentialCommand.revoke(members.folder(), authority.serialsOf(name));
     output.print(

@@ -38,11 +38,17 @@ public final class DeviceCommand {
       throws IOException, InterruptedException {
     ClusterApi api = ClusterApi.to(ClusterFolder.read(folder.path()));
     Status status = ClusterApi.await(api.status());
+    if (!status.complete()) {
+      throw unsure(name);
+    }
     Status.Device device =
         status.devices().stream()
             .filter(each -> each.device().equals(name))
             .findFirst()
             .orElseThrow(() -> new BadInputException("no device is called '" + name + "'"));
+    if (device.incarnation() == 0) {
+      throw unsure(name);
+    }
     long last =
         device.retired()
             ? device.incarnation()
@@ -63,6 +69,13 @@ public final class DeviceCommand {
             name + " is retired. Its history is kept.",
             "If it returns and writes JSON Lines, it needs an incarnation above " + last + "."));
     return Output.DONE;
+  }
+
+  /** A node that is out of touch sees every device lag, and a retirement would supersede it. */
+  private static IOException unsure(String name) {
+    return new IOException(
+        "too few nodes answer to tell whether %s is still writing: see `fabricwise status`"
+            .formatted(name));
   }
 
   /** Not through an agent, which would give the device streams of counts and packets. */

@@ -39,8 +39,7 @@ public final class Replies {
 
   static HttpResponse outOfTouch() {
     return tryAgain(
-        "this node has not heard most of its cluster for %d s, and may have missed a revocation: ask another"
-            .formatted(Revocations.LEASE.toSeconds()));
+        "this node does not hear most of its cluster, and may have missed a revocation: ask another");
   }
 
   private static HttpResponse tryAgain(String why) {

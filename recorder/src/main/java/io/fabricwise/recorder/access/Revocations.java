@@ -4,37 +4,36 @@ import static io.fabricwise.model.Checks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.fabricwise.client.ClusterApi;
 import io.fabricwise.client.access.KnownRevocations;
 import io.fabricwise.client.access.PrivateFiles;
+import io.fabricwise.client.access.Role;
 import io.fabricwise.model.BadInputException;
 import io.fabricwise.model.Placement;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.BlankChecksum;
 import io.fabricwise.model.codec.Json;
+import io.fabricwise.recorder.access.Exchange.Round;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,19 +44,23 @@ import org.slf4j.LoggerFactory;
  * Placement#isQuorum quorum} has it on disk.
  *
  * <p>A node lets nobody but its peers in until it has heard from a quorum, after its start and
- * whenever they turn it away. It shows no records once it may have missed a revocation for a {@link
- * #LEASE}.
+ * whenever they turn it away. It shows a caller no records once it may have missed a revocation for
+ * that caller's <em>lease</em>.
  */
 public final class Revocations implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Revocations.class);
   private static final long GOSSIP_MILLIS = 1_000;
   private static final long STARTING_GOSSIP_MILLIS = 50;
-  private static final long REPLY_SECONDS = 3;
 
   /** The same as {@code peer/revocations}. A node of ca6e27d9 asks for it until it has a reply. */
   public static final String BY_SHARDS = "peer/revocations-by-shards";
 
-  static final Duration LEASE = Duration.ofSeconds(30);
+  /** So short that a pause outlasts it, so a request that finds it over waits for a renewal. */
+  static final Duration READERS_LEASE = Duration.ofSeconds(5);
+
+  /** An admin must be able to ask and export while the other nodes restart. */
+  static final Duration ADMINS_LEASE = Duration.ofSeconds(30);
+
   private static final Duration RENEW_AFTER = Duration.ofSeconds(3);
 
   /** The nodes that hold shards, as this one sees them. */
@@ -77,29 +80,20 @@ public final class Revocations implements AutoCloseable {
       SortedSet<String> serials,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean unsaved) {}
 
-  /** What one round of asking peers brought. */
-  private static final class Round {
-    final Set<String> answered = ConcurrentHashMap.newKeySet();
-    final Set<String> saved = ConcurrentHashMap.newKeySet();
-    volatile boolean turnedAway;
-  }
-
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("revocations").daemon().factory());
   private final Path file;
   private final KnownRevocations spare;
   private final Supplier<Cluster> peers;
-  private final LongSupplier nanos;
+  private final Exchange exchange;
+  private final SignOuts signOuts;
   private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
   private final RateLimiter complaints = RateLimiter.create(1.0 / 60);
   private volatile Set<String> serials = Set.of();
   private volatile int savedCount;
   private volatile boolean current;
   private volatile boolean shutOut;
-
-  /** It knows every revocation that was done by then. */
-  private final AtomicLong knewAllAt;
 
   /** No revocation can be done without it. */
   private volatile boolean indispensable;
@@ -115,8 +109,25 @@ public final class Revocations implements AutoCloseable {
     this.file = file;
     this.spare = spare;
     this.peers = peers;
-    this.nanos = nanos;
-    knewAllAt = new AtomicLong(nanos.getAsLong() - LEASE.toNanos());
+    Exchange.Copy copy =
+        new Exchange.Copy() {
+          @Override
+          public Exchange.Offer offer() {
+            Held own = merge(all());
+            byte[] known = Json.write(new Revoked(own.serials())).getBytes(UTF_8);
+            return new Exchange.Offer(known, own.unsaved() == null);
+          }
+
+          @Override
+          public boolean hear(byte[] reply) {
+            Held held = Json.read(reply, Held.class);
+            merge(new Revoked(held.serials()));
+            return held.unsaved() == null;
+          }
+        };
+    exchange = new Exchange("peer/revocations", copy, peers, nanos);
+    signOuts =
+        new SignOuts(file.resolveSibling("signed-out.json"), peers, nanos, InstantSource.system());
     if (Files.exists(file)) {
       load();
     }
@@ -158,13 +169,21 @@ public final class Revocations implements AutoCloseable {
     return current;
   }
 
-  /** Whether a revocation may have been done a whole {@link #LEASE} ago without its knowing. */
-  boolean hasLapsed() {
-    return !indispensable && isOlderThan(LEASE);
+  public SignOuts signOuts() {
+    return signOuts;
   }
 
-  private boolean isOlderThan(Duration age) {
-    return nanos.getAsLong() - knewAllAt.get() >= age.toNanos();
+  /** Whether it shows no records even to an admin. */
+  boolean hasLapsed() {
+    return !indispensable && exchange.isOlderThan(ADMINS_LEASE);
+  }
+
+  /** The lists by which this caller may have been shut out a whole lease ago, unknown to it. */
+  List<Exchange> lapsedFor(Role role, boolean isSession) {
+    Duration lease = role == Role.ADMIN ? ADMINS_LEASE : READERS_LEASE;
+    return (isSession ? Stream.of(exchange, signOuts.exchange()) : Stream.of(exchange))
+        .filter(list -> !indispensable && list.isOlderThan(lease))
+        .toList();
   }
 
   /** Whether the peers refuse this node's own certificate. */
@@ -199,10 +218,8 @@ public final class Revocations implements AutoCloseable {
 
   /** Returns whether the revocations are done. */
   public boolean revoke(Revoked more) {
-    Cluster cluster = peers.get();
     merge(more);
-    Predicate<Round> done = round -> cluster.placement().isQuorum(round.saved::contains);
-    return done.test(exchange(cluster, cluster.others(), done));
+    return exchange.spread();
   }
 
   public Revoked all() {
@@ -213,12 +230,15 @@ public final class Revocations implements AutoCloseable {
     try {
       Cluster cluster = peers.get();
       indispensable = cluster.knowAll(Set.of(cluster.self()));
+      if (!signOuts.isEmpty() && signOuts.exchange().isOlderThan(RENEW_AFTER)) {
+        var _ = signOuts.exchange().renew();
+      }
       // One refusal may be of an old connection, made before this node's certificate was replaced.
       boolean inDoubt = !current || isTurnedAwayByOneOf(cluster);
-      if (inDoubt || isOlderThan(RENEW_AFTER)) {
+      if (inDoubt || exchange.isOlderThan(RENEW_AFTER)) {
         Predicate<Round> heardMost =
             round -> cluster.placement().isQuorum(round.answered::contains);
-        Round round = exchange(cluster, cluster.others(), heardMost);
+        Round round = exchange.with(cluster, cluster.others(), heardMost);
         if (heardMost.test(round)) {
           shutOut = false;
           current = true;
@@ -246,61 +266,7 @@ public final class Revocations implements AutoCloseable {
       return false;
     }
     String one = others.get(ThreadLocalRandom.current().nextInt(others.size()));
-    return exchange(cluster, List.of(one), _ -> false).turnedAway;
-  }
-
-  private Round exchange(Cluster cluster, List<String> others, Predicate<Round> enough) {
-    long askedAt = nanos.getAsLong();
-    Held own = merge(all());
-    byte[] known = Json.write(new Revoked(own.serials())).getBytes(UTF_8);
-    Semaphore done = new Semaphore(0);
-    Round round = new Round();
-    BiConsumer<String, Held> count =
-        (node, held) -> {
-          synchronized (round) {
-            // Before the round can be seen to be enough, so that a node is never current and lapsed
-            // for a moment.
-            if (cluster.knowAll(Sets.union(round.answered, Set.of(node)))) {
-              knewAllAt.accumulateAndGet(askedAt, Math::max);
-            }
-            round.answered.add(node);
-            if (held.unsaved() == null) {
-              round.saved.add(node);
-            }
-          }
-        };
-    count.accept(cluster.self(), own);
-    for (String peer : others) {
-      var _ =
-          cluster
-              .api()
-              .apply(peer)
-              .post("peer/revocations", known)
-              .thenAccept(
-                  reply -> {
-                    Held held = Json.read(reply, Held.class);
-                    merge(new Revoked(held.serials()));
-                    count.accept(peer, held);
-                  })
-              .whenComplete(
-                  (_, error) -> {
-                    if (error != null && String.valueOf(error.getMessage()).contains(Gate.ENDED)) {
-                      round.turnedAway = true;
-                    } else if (error != null) {
-                      LOG.debug("A peer's revocations could not be read", error);
-                    }
-                    done.release();
-                  });
-    }
-    try {
-      for (int left = others.size();
-          left > 0 && !enough.test(round) && done.tryAcquire(REPLY_SECONDS, TimeUnit.SECONDS); ) {
-        left--;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    return round;
+    return exchange.with(cluster, List.of(one), _ -> false).turnedAway;
   }
 
   private void complainOfOwnCredential() {

@@ -7,6 +7,7 @@ import com.linecorp.armeria.common.HttpStatus;
 import io.fabricwise.model.api.Revoked;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.recorder.access.Revocations;
+import io.fabricwise.recorder.access.SignOuts;
 import java.util.List;
 import java.util.Set;
 
@@ -22,6 +23,14 @@ final class RevocationsApi {
   void addTo(Routes admins, Routes peers) {
     admins.post("revocations", (_, body) -> revoke(Json.read(body, Revoked.class)));
     peers.serve("revocations", Set.of(), _ -> json(HttpStatus.OK, revocations.all()));
+    peers.post(
+        SignOuts.ROUTE,
+        (_, body) ->
+            json(
+                HttpStatus.OK,
+                revocations
+                    .signOuts()
+                    .merge(Json.readReply(body, SignOuts.Ended.class).sessions())));
     for (String route : List.of("peer/revocations", Revocations.BY_SHARDS)) {
       peers.post(
           route,

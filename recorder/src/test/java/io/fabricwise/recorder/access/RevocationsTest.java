@@ -288,7 +288,7 @@ class RevocationsTest {
     await().atMost(PATIENCE).until(node::isCurrent);
 
     cutOff = true;
-    nanos.set(Revocations.LEASE.toNanos() - 1);
+    nanos.set(Revocations.ADMINS_LEASE.toNanos() - 1);
     assertThat(ask(cluster, 0, "export")).succeedsWithin(PATIENCE);
     nanos.incrementAndGet();
 
@@ -297,5 +297,51 @@ class RevocationsTest {
     assertThat(ask(cluster, 0, "status")).succeedsWithin(PATIENCE);
     cutOff = false;
     await().atMost(PATIENCE).until(() -> !node.hasLapsed());
+  }
+
+  private ClusterFolder reader() throws IOException {
+    Grant grant = new Grant("ana", Role.READER, List.of());
+    return cluster.share(
+        folder.resolve("ana"), cluster.authority().issue(grant, null, Duration.ofDays(1)));
+  }
+
+  @Test
+  void aReaderIsShownNoneAfterFiveSeconds() throws Exception {
+    ClusterFolder reader = reader();
+    Revocations node = start(0);
+    start(1);
+    await().atMost(PATIENCE).until(node::isCurrent);
+
+    cutOff = true;
+    nanos.set(Duration.ofSeconds(5).toNanos() - 1);
+    assertThat(ask(reader, 0, "export")).succeedsWithin(PATIENCE);
+    nanos.incrementAndGet();
+
+    assertThatThrownBy(() -> ask(reader, 0, "export").join())
+        .hasMessageContaining("missed a revocation");
+    assertThat(ask(reader, 0, "status")).succeedsWithin(PATIENCE);
+  }
+
+  @Test
+  void aNodeThatHasOnlyStoodStillAsksItsPeersAndRefusesNobodyElse() throws Exception {
+    ClusterFolder reader = reader();
+    Revocations node = start(0);
+    Revocations peer = start(1);
+    await().atMost(PATIENCE).until(() -> node.isCurrent() && peer.isCurrent());
+    // Neither gossips any more.
+    node.close();
+    peer.close();
+    var export =
+        HttpRequest.newBuilder(cluster.node("recorder-0").url().resolve("/v1/export")).build();
+
+    try (HttpClient http = Channels.http(reader)) {
+      nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+      assertThat(http.send(export, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+
+      String serial = Credential.serial(Credential.readCertificate(reader.credential()));
+      peer.merge(new Revoked(new TreeSet<>(Set.of(serial))));
+      nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+      assertThat(http.send(export, BodyHandlers.discarding()).statusCode()).isEqualTo(401);
+    }
   }
 }

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What an answer about a window's last leak will probably read of the switches. The tables show the
@@ -102,6 +103,16 @@ public final class LikelyReads {
       own.forEach(device -> likely.add(device, Relations.APPLIED, KeyFilter.ALL, from));
     }
     return List.copyOf(likely.selects);
+  }
+
+  /**
+   * The switches that count the replies. Those matter only if the packets arrive in the end, which
+   * they may despite a filter that nobody meets.
+   */
+  public static List<String> countingReplies(Scope scope) {
+    return scope.paths().leaksAt(scope.span().until()).allMatch(leak -> leak.branch().isFiltered())
+        ? Stream.concat(scope.paths().sources().stream(), scope.destinations().stream()).toList()
+        : List.of();
   }
 
   /** Also those that a filter hides, since a switch's routes are cited together. */

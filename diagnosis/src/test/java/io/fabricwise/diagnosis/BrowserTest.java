@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fabricwise.diagnosis.lists.Browser;
 import io.fabricwise.diagnosis.lists.TrafficSearch;
+import io.fabricwise.model.Prefix;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
+import io.fabricwise.model.answer.Listing;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.TrafficChart;
 import io.fabricwise.model.history.KeyFilter;
+import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.packet.Outcome;
 import java.util.List;
@@ -112,5 +116,46 @@ class BrowserTest {
     assertThat(chart.spans().stream().mapToLong(TrafficChart.Span::sent).sum()).isEqualTo(30_000);
     assertThat(chart.spans().stream().mapToLong(TrafficChart.Span::delivered).sum())
         .isEqualTo(21_000);
+  }
+
+  /** W6263. */
+  @Test
+  void aTableThatTheModelHasOrAnAppDeclaresIsEmptyUntilItsFirstTuple() {
+    fabric.declare(Map.of("drain", "relation drain(switch: text)."));
+
+    for (Listing listed :
+        List.of(
+            browser().tuples("monitor", "link_down", KeyFilter.ALL, null, null, 10),
+            browser().tuples("config", "drain", KeyFilter.ALL, null, null, 10))) {
+      assertThat(listed.complete()).isTrue();
+      assertThat(listed.records()).isEmpty();
+    }
+  }
+
+  /** W6608. */
+  @Test
+  void aKeyIsFoundInAnySpelling() {
+    Tuple route = TinyFabric.route("main", Prefix.parse("2001:db8:0:2::/64"), "local", "");
+    fabric.insert("tor-2", route, Source.INVENTORY);
+    KeyFilter typed = KeyFilter.ALL.where("dst", Value.of("2001:0DB8:0:2::/64"));
+
+    assertThat(browser().tuples("tor-2", "route", typed, null, null, 10).records()).hasSize(1);
+  }
+
+  /** K6882. */
+  @Test
+  void aCompleteChartOfTheLastMomentsStaysAsItWas() {
+    for (int second = 0; second < 10; second++) {
+      fabric.traffic(second, 10, 10);
+    }
+    MemoryHistory history = fabric.through(10.9);
+    Question question = Question.of("0", "2").during(instant(10.5), null);
+    TrafficChart first = TrafficSearch.chart(history, question);
+
+    fabric.traffic(10, 10, 0);
+    TrafficChart again = TrafficSearch.chart(fabric.through(20), question.during(first.window()));
+
+    assertThat(first.missing()).isEmpty();
+    assertThat(first.spans()).isNotEmpty().isEqualTo(again.spans());
   }
 }

@@ -130,4 +130,23 @@ class TypedTimesTest {
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining(message);
   }
+
+  /** W6160. */
+  @ParameterizedTest
+  @CsvSource({
+    "2026-10-25 02:30 Europe/Berlin, write +02:00 for the first, or +01:00 for the second",
+    "2026-10-25 01:00 to 02:30 Europe/Berlin, twice, twice",
+    "2026-03-29 02:30 Europe/Berlin, skipped 02:30, went forward"
+  })
+  void aTimeThatTheClocksRepeatedOrSkippedIsRefused(String typed, String said, String too) {
+    assertThatThrownBy(() -> TypedTimes.span(null, null, typed, NOW))
+        .hasMessageContainingAll(said, too);
+  }
+
+  @Test
+  void butNotOnTheDayBefore() {
+    long now = Times.parse("2026-03-28T23:10:00Z");
+
+    assertThat(TypedTimes.moment("02:30 Europe/Berlin", now)).isEqualTo("2026-03-28T01:30:00Z");
+  }
 }

@@ -70,7 +70,8 @@ final class PostMortem {
 
   private void askForNeighbours(ClusterApi api, RootCause.Config line) throws InterruptedException {
     // A removed line has its number in the file as it was before.
-    Instant at = line.change() == RootCause.Change.ADDED ? line.time() : line.time().minusMillis(1);
+    Instant at =
+        line.change() == RootCause.Change.REMOVED ? line.time().minusMillis(1) : line.time();
     ask(
         api,
         "lines",

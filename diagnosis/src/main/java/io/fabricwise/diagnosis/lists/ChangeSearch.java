@@ -7,6 +7,7 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import io.fabricwise.diagnosis.read.Beginnings;
 import io.fabricwise.diagnosis.read.Durations;
+import io.fabricwise.diagnosis.read.FirstLooks;
 import io.fabricwise.diagnosis.read.Known;
 import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.model.Glob;
@@ -27,11 +28,9 @@ import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -83,7 +82,7 @@ public final class ChangeSearch {
   private final List<Missing> missing = new ArrayList<>();
   private final Restatements restatements;
   private final Set<String> swept = new HashSet<>();
-  private final Map<String, List<StateRecord>> firstLooks = new HashMap<>();
+  private final FirstLooks firstLooks;
   private @Nullable Writers searched;
   private boolean listsRestatements;
   private int stubs;
@@ -98,6 +97,7 @@ public final class ChangeSearch {
 
   ChangeSearch(History history, List<String> devices, int maxRecords) {
     this.history = history;
+    firstLooks = new FirstLooks(history, history.now());
     this.devices = devices;
     this.maxRecords = maxRecords;
     this.restatements = new Restatements(history, this::lack);
@@ -393,23 +393,8 @@ public final class ChangeSearch {
         && Beginnings.ofTuple(coverage, record.time()) < coverage.began();
   }
 
-  /** Such a line has the time of its recording, and may have been written years before. */
   private boolean wasThereAtFirst(StateRecord record) {
-    return record.source() instanceof Source.Line
-        && firstLooks
-            .computeIfAbsent(
-                record.device(),
-                device ->
-                    history
-                        .read(
-                            new Read.Select(
-                                device, Relations.FIRST_LOOK, KeyFilter.ALL, 0, history.now()))
-                        .items())
-            .stream()
-            .anyMatch(
-                look ->
-                    look.id().incarnation() == record.id().incarnation()
-                        && record.id().seq() < look.id().seq());
+    return record.source() instanceof Source.Line && firstLooks.include(record.id());
   }
 
   private static boolean isChange(StateRecord record) {

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.lists;
 
+import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Reason;
@@ -16,8 +17,9 @@ final class Retirements {
                 .mapToLong(Coverage.Life::completeThrough)
                 .reduce(retirement.time(), Math::max)
             + 1;
-    return coverage.holes().stream()
-        .noneMatch(
-            hole -> hole.reason() == Reason.GAP && ownGap < hole.from() && hole.from() <= time);
+    return Relations.isRetirement(retirement)
+        && coverage.holes().stream()
+            .noneMatch(
+                hole -> hole.reason() == Reason.GAP && ownGap < hole.from() && hole.from() <= time);
   }
 }

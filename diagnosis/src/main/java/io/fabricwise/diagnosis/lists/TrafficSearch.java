@@ -34,8 +34,9 @@ public final class TrafficSearch {
   }
 
   private static Known<TrafficChart> chart(Scope scope, Scope.Span span) {
-    long since = span.since();
     long until = span.until();
+    // Even the shortest window lies in one interval.
+    long since = Math.min(span.since(), until - 1);
     Known<PairCounts> all = scope.counts().everywhere(since, until);
     PairCounts counts = all.value();
     List<MissingEvidence> lacks = new ArrayList<>(scope.paths().lacks(since, until));

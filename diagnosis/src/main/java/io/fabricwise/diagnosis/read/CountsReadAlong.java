@@ -64,7 +64,7 @@ final class CountsReadAlong {
     return read instanceof Read.Traffic(String device, RackPair of, long since, long until)
             && of.equals(pair)
             && ends.contains(device)
-        ? Stream.of(new Read.Traffic(device, new RackPair(of.dst(), of.src()), since, until))
+        ? Stream.of(new Read.Traffic(device, of.reversed(), since, until))
         : Stream.empty();
   }
 

@@ -11,6 +11,7 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.packet.RackPair;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,19 @@ public record Answer(
       check((relation == null) == causes.isEmpty(), "a relation goes with causes");
       check(!confirmed || !causes.isEmpty(), "nothing to confirm");
       check(!confirmed || possible.isEmpty(), "a guess confirms nothing");
+    }
+
+    /** The same, with each change that it names put another way. */
+    public Attribution reworded(UnaryOperator<RootCause> wording) {
+      return new Attribution(
+          causes.stream().map(wording).toList(),
+          relation,
+          confirmed,
+          restores,
+          trigger == null ? null : wording.apply(trigger),
+          possible.stream().map(wording).toList(),
+          chain,
+          differential);
     }
 
     Stream<RecordId> cited() {

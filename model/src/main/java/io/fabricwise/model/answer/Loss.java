@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One spell of loss.
  *
- * @param at the switches where the packets die; empty if silent loss could not be placed
+ * @param at the switches where the packets die with that symptom; empty if silent loss could not be
+ *     placed
  * @param share of the pair's packets: as counted, or else by the tables, where a port that an entry
  *     names weighs as much as all the others together
  * @param shareBounds present if it shares a counter with other loss. The share is then the most.
@@ -75,6 +76,11 @@ public record Loss(
   public Loss grownAt(Instant time) {
     return new Loss(
         symptom, at, share, shareBounds, totalShare, began, time, ended, evidence, headers);
+  }
+
+  public Loss dying(Outcome how, List<String> where) {
+    return new Loss(
+        how, where, share, shareBounds, totalShare, began, grew, ended, evidence, headers);
   }
 
   public Loss ofATotal(double total) {

@@ -10,11 +10,13 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ValueRange;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -82,32 +84,56 @@ public final class TypedTimes {
       return zone == null && other != null ? new Clock(day, time, other.zone) : this;
     }
 
-    /** On its own day if it has one, and else on the day of {@code instant}. */
-    ZonedDateTime onDayOf(Instant instant) {
-      ZoneId where = requireNonNullElse(zone, ZoneOffset.UTC);
-      LocalDate date = LocalDate.ofInstant(instant, where);
-      if (day != null && !day.equalsIgnoreCase("today")) {
-        date = day.equalsIgnoreCase("yesterday") ? date.minusDays(1) : LocalDate.parse(day);
+    private ZoneId where() {
+      return requireNonNullElse(zone, ZoneOffset.UTC);
+    }
+
+    /** Its own day if it has one, and else the day of {@code instant}. */
+    LocalDate dayBeside(Instant instant) {
+      LocalDate date = LocalDate.ofInstant(instant, where());
+      if (day == null || day.equalsIgnoreCase("today")) {
+        return date;
       }
-      return ZonedDateTime.of(date, time, where);
+      return day.equalsIgnoreCase("yesterday") ? date.minusDays(1) : LocalDate.parse(day);
+    }
+
+    /** Good enough to choose a day by, even where the clocks change. */
+    private Instant roughlyOn(LocalDate date) {
+      return ZonedDateTime.of(date, time, where()).toInstant();
+    }
+
+    private Instant on(LocalDate date) {
+      LocalDateTime local = date.atTime(time);
+      List<ZoneOffset> offsets = where().getRules().getValidOffsets(local);
+      require(
+          !offsets.isEmpty(), "%s skipped %s on %s, as the clocks went forward", zone, time, date);
+      require(
+          offsets.size() == 1,
+          "%s had %s twice on %s, as the clocks went back: write %s for the first, or %s for the second, in place of the zone",
+          zone,
+          time,
+          date,
+          offsets.getFirst(),
+          offsets.getLast());
+      return local.toInstant(offsets.getFirst());
     }
 
     Instant lastBy(Instant limit) {
-      ZonedDateTime same = onDayOf(limit);
-      return (same.toInstant().isAfter(limit) ? same.minusDays(1) : same).toInstant();
+      LocalDate same = dayBeside(limit);
+      return on(roughlyOn(same).isAfter(limit) ? same.minusDays(1) : same);
     }
 
     Instant seenFrom(Instant now) {
-      return day == null ? lastBy(now.plus(NEARLY_NOW)) : onDayOf(now).toInstant();
+      return day == null ? lastBy(now.plus(NEARLY_NOW)) : on(dayBeside(now));
     }
 
     Instant firstAfter(Instant start, Instant now) {
-      ZonedDateTime same = onDayOf(start);
-      Instant next = same.plusDays(1).toInstant();
+      LocalDate same = dayBeside(start);
+      Instant next = roughlyOn(same.plusDays(1));
       boolean overnight =
-          same.toInstant().isBefore(start)
+          roughlyOn(same).isBefore(start)
               && (next.isBefore(now.plus(NEARLY_NOW)) || next.isBefore(start.plus(LONGEST_NIGHT)));
-      return overnight ? next : same.toInstant();
+      return on(overnight ? same.plusDays(1) : same);
     }
   }
 
@@ -208,20 +234,21 @@ public final class TypedTimes {
   private static Span between(String first, String last, long now) {
     String since = inHalfOfDay(tidy(first), tidy(last), true);
     String until = inHalfOfDay(tidy(last), tidy(first), false);
-    Instant from = moment(since, now);
-    Instant to = moment(until, now);
     Clock start = clock(since);
     Clock end = clock(until);
     Instant present = Times.instant(now);
-    if (end != null) {
-      end = end.inZoneOf(start);
-      to = end.seenFrom(present);
-    }
-    if (start != null) {
+    Instant from;
+    Instant to;
+    if (start == null) {
+      from = moment(since, now);
+      to = moment(until, now);
+    } else if (end != null && end.day() == null) {
+      from = start.inZoneOf(end).seenFrom(present);
+      to = end.inZoneOf(start).firstAfter(from, present);
+    } else {
+      to = end == null ? moment(until, now) : end.inZoneOf(start).seenFrom(present);
       start = start.inZoneOf(end);
-      boolean endIsOpen = end != null && end.day() == null;
-      from = start.day() != null || endIsOpen ? start.seenFrom(present) : start.lastBy(to);
-      to = end != null && endIsOpen ? end.firstAfter(from, present) : to;
+      from = start.day() != null ? start.seenFrom(present) : start.lastBy(to);
     }
     require(!from.isAfter(to), "the window ends (%s) before it begins (%s)", to, from);
     // A window that ends now is pulled back to what has been recorded.
@@ -247,7 +274,7 @@ public final class TypedTimes {
     try {
       LocalTime time = LocalTime.parse((hour < 10 ? "0" : "") + hour + rest);
       Clock clock = new Clock(parts.group("day"), time, zone(parts.group("zone")));
-      clock.onDayOf(Instant.EPOCH);
+      clock.dayBeside(Instant.EPOCH);
       return clock;
     } catch (DateTimeException e) {
       throw new BadInputException("'" + text + "' is not a time that exists", e);

@@ -1,6 +1,7 @@
 package io.fabricwise.recorder.api;
 
 import io.fabricwise.model.Relations;
+import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Lagging;
@@ -92,7 +93,8 @@ final class StatusReport {
       long now,
       int mostGaps) {
     Coverage coverage = retirement.coverage();
-    boolean retired = !retirement.items().isEmpty();
+    boolean retired =
+        retirement.items().stream().map(StateRecord.class::cast).anyMatch(Relations::isRetirement);
     long through = coverage.completeThrough();
     return new Status.Device(
         name,

@@ -137,7 +137,8 @@ public final class DeviceSurvey implements Runnable {
         && history
             .read(Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, streams.now()))
             .items()
-            .isEmpty();
+            .stream()
+            .noneMatch(Relations::isRetirement);
   }
 
   private static double seconds(long micros) {

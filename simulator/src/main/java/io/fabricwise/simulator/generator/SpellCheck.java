@@ -181,11 +181,13 @@ final class SpellCheck {
     List<Way> sure = takenAt(moment, counts.and(this::isSameSort));
     Set<String> outcomes = Way.outcomes(all);
     if (!outcomes.contains("off")) {
+      Predicate<Way> alike = way -> way.outcome().equals(loss.symptom().word());
+      List<Way> needed = sure.stream().filter(alike).toList();
       if (!outcomes.contains(loss.symptom().word())) {
         return Optional.of("symptom is " + loss.symptom().word() + ", not " + outcomes);
-      } else if (!Way.places(all).containsAll(loss.at())
-          || sure.stream().anyMatch(way -> Collections.disjoint(way.places(), loss.at()))) {
-        return Optional.of("is at " + loss.at() + ", not " + Way.places(sure));
+      } else if (!Way.places(all.stream().filter(alike).toList()).containsAll(loss.at())
+          || needed.stream().anyMatch(way -> Collections.disjoint(way.places(), loss.at()))) {
+        return Optional.of("is at " + loss.at() + ", not " + Way.places(needed));
       }
     }
     return wrongShare(loss, moment, sure, all);

@@ -204,7 +204,7 @@ public final class Exporter {
           history.read(Read.Select.at(device, Relations.RETIRED, KeyFilter.ALL, gap.from()));
       if (!retirement.coverage().reachable()) {
         lacking = Reason.UNREACHABLE;
-      } else if (!retirement.items().isEmpty()) {
+      } else if (retirement.items().stream().anyMatch(Relations::isRetirement)) {
         addGapBefore(
             device, next, gap, one.incarnation() == next.incarnation() - 1 ? one.lastSeq() : 0);
       }

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -128,18 +129,19 @@ final class FilterJudge {
       return true;
     }
     double least = loss.shareBounds() == null ? loss.share() : loss.shareBounds().least();
+    Predicate<FilterHistory.Drop> there = drop -> loss.at().contains(drop.device());
+    Predicate<FilterHistory.Drop> alike = drop -> drop.outcome() == loss.symptom();
     // It may have several symptoms, or another loss may have one at the same switch.
-    return Stream.of(Set.of(loss.symptom()), Set.of(Outcome.values()))
-        .map(outcomes -> dropped(loss, outcomes, second) / (double) history.sent())
+    return Stream.of(there.and(alike), there, there.or(alike.negate()))
+        .map(its -> dropped(loss, its, second) / (double) history.sent())
         .anyMatch(share -> share > 0 && least - 0.01 <= share && share <= loss.share() + 0.01);
   }
 
-  private long dropped(Loss loss, Set<Outcome> outcomes, int second) {
+  private long dropped(Loss loss, Predicate<FilterHistory.Drop> its, int second) {
     long dropped = 0;
     for (Kind kind : used.stream().filter(kind -> covers(loss, kind)).toList()) {
       for (FilterHistory.Drop drop : history.drops(kind, history.linesAt(second), second)) {
-        boolean its = loss.at().contains(drop.device()) && outcomes.contains(drop.outcome());
-        dropped += its ? history.load.get(kind) / 2 : 0;
+        dropped += its.test(drop) ? history.load.get(kind) / 2 : 0;
       }
     }
     return dropped;

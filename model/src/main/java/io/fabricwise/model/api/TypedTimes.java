@@ -113,9 +113,9 @@ public final class TypedTimes {
           zone,
           time,
           date,
-          offsets.getFirst(),
-          offsets.getLast());
-      return local.toInstant(offsets.getFirst());
+          offsets.get(0),
+          offsets.get(offsets.size() - 1));
+      return local.toInstant(offsets.get(0));
     }
 
     Instant lastBy(Instant limit) {

@@ -45,8 +45,12 @@ public record MissingCounts(List<Missing> missing, Set<String> counting) {
       long since,
       long until) {
     List<String> doubted =
-        counts.keySet().stream()
-            .filter(it -> Silence.unexcused(counts.get(it), since, until, dead.get(it)).isPresent())
+        counts.entrySet().stream()
+            .filter(
+                it ->
+                    Silence.unexcused(it.getValue(), since, until, dead.get(it.getKey()))
+                        .isPresent())
+            .map(Map.Entry::getKey)
             .sorted()
             .toList();
     List<Result<StateRecord>> before = retirements(history, doubted, since);

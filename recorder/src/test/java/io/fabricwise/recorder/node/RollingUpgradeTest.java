@@ -79,8 +79,15 @@ class RollingUpgradeTest {
         checkTheEarlierReleaseRefusesAndChangesNothing(folder.names().getFirst());
       }
     } finally {
-      processes.forEach(process -> process.destroyForcibly().onExit().join());
+      killAll();
       System.err.print(Files.readString(log()));
+    }
+  }
+
+  /** Not by {@code onExit}, which for a process long gone waits for whatever has its id now. */
+  private void killAll() throws InterruptedException {
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
     }
   }
 
@@ -89,7 +96,7 @@ class RollingUpgradeTest {
   }
 
   private void checkTheEarlierReleaseRefusesAndChangesNothing(String node) throws Exception {
-    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    killAll();
     Map<Path, HashCode> before = contents();
 
     start(node, OLD);

@@ -4,7 +4,23 @@ package io.fabricwise.agent;
 public final class RefusedException extends IllegalStateException {
   private static final long serialVersionUID = 1L;
 
+  private final boolean unanswered;
+
   RefusedException(String message) {
+    this(message, false);
+  }
+
+  RefusedException(String message, boolean unanswered) {
     super(message);
+    this.unanswered = unanswered;
+  }
+
+  /**
+   * Whether it is only that the recorders did not answer in time.
+   *
+   * @hidden
+   */
+  public boolean isUnanswered() {
+    return unanswered;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.fabricwise.adapters.AdapterLoop;
+import io.fabricwise.agent.RefusedException;
 import io.fabricwise.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,12 +54,27 @@ public final class InventoryFile implements AutoCloseable {
     this.file = file;
     this.starter = starter;
     this.log = log;
-    inUse = Files.readAllBytes(file);
-    running = starter.start(parse(inUse));
+    inUse = startOnceTheRecordersAnswer();
     thread = Thread.ofPlatform().daemon().name("inventory").unstarted(this::watch);
   }
 
-  /** Fails as the adapter's first start does. */
+  /** Returns the version that it started on. */
+  private byte[] startOnceTheRecordersAnswer() throws IOException, InterruptedException {
+    while (true) {
+      byte[] content = Files.readAllBytes(file);
+      try {
+        running = starter.start(parse(content));
+        return content;
+      } catch (RefusedException e) {
+        if (!e.isUnanswered() || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        log.accept(e.getMessage() + "; trying again");
+      }
+    }
+  }
+
+  /** Waits for the recorders. Fails if the adapter's first start does for another reason. */
   public static InventoryFile follow(Path file, Starter starter, Consumer<String> log)
       throws IOException, InterruptedException {
     InventoryFile followed = new InventoryFile(file, starter, log);

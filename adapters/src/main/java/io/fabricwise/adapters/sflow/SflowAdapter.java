@@ -97,6 +97,8 @@ public final class SflowAdapter implements Closeable {
             .distinct()
             .sorted(Comparator.reverseOrder())
             .toList();
+    // It may wait for the recorders, and fail, so it comes before there is a socket to close.
+    emptyAt = clock.getAsLong();
     socket = DatagramChannel.open();
     try {
       socket
@@ -107,7 +109,6 @@ public final class SflowAdapter implements Closeable {
       socket.close();
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    emptyAt = clock.getAsLong();
     loop = AdapterLoop.start(agent, Relations.SAMPLES_DEVICE, device -> collect(device.get()), log);
   }
 

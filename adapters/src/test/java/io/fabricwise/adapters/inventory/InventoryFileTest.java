@@ -3,6 +3,11 @@ package io.fabricwise.adapters.inventory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fabricwise.agent.Agent;
+import io.fabricwise.agent.AgentOptions;
+import io.fabricwise.agent.Transport;
+import io.fabricwise.model.Placement;
+import io.fabricwise.wire.Frame;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +47,34 @@ class InventoryFileTest {
     await()
         .atMost(Duration.ofSeconds(60))
         .until(() -> events.stream().anyMatch(each -> each.contains(text)));
+  }
+
+  /** C7055. */
+  @Test
+  void theFirstStartWaitsForTheRecorders() throws Exception {
+    Path file = Files.writeString(folder.resolve("inventory"), "rack 1 10.0.1.0/24 a\n");
+    Transport nowhere =
+        (_, _, _) ->
+            new Transport.Connection() {
+              @Override
+              public void send(Frame frame) {}
+
+              @Override
+              public void close() {}
+            };
+    Agent away = Agent.polled(nowhere, Placement.evenlyOver(List.of("a")), new AgentOptions());
+    InventoryFile.Starter starter =
+        inventory -> {
+          if (events.size() < 2) {
+            away.device("inventory");
+          }
+          return start(inventory);
+        };
+
+    InventoryFile.follow(file, starter, events::add).close();
+
+    assertThat(events).hasSize(4).endsWith("start 10.0.1.0/24", "stop");
+    assertThat(events.getFirst()).contains("did not answer");
   }
 
   @Test

@@ -92,6 +92,13 @@ record Effect(
       ethernetTo = ethernetTo.isEmpty() ? how : ethernetTo + ", then " + how;
     }
 
+    /** An action set, or a bucket, sets its fields before it sends, in whatever order they came. */
+    void endActionSet() {
+      if (effect != null && effect.kind() != Kind.UNMODELLED) {
+        effect = new Effect(effect.kind(), effect.target(), effect.to(), ethernetTo);
+      }
+    }
+
     void unknown(String what) {
       if (effect == null || effect.kind() != Kind.UNMODELLED) {
         effect = unmodelled(what);

@@ -139,6 +139,7 @@ final class FlowSyntax {
         default -> action(word, true, effect);
       }
     }
+    effect.endActionSet();
     boolean selects = type == Group.Type.SELECT;
     return selects && weight == 0
         ? Optional.empty()
@@ -210,6 +211,7 @@ final class FlowSyntax {
           throw new BadInputException("write_actions cannot be nested");
         }
         words(value).forEach(inner -> action(inner, true, effect));
+        effect.endActionSet();
       }
       case "mod_dl_dst" -> set("eth_dst", value, deferred, effect);
       case "mod_nw_dst" -> set("nw_dst", value, deferred, effect);

@@ -213,6 +213,9 @@ final class FlowWire {
         default -> effect.unknown("action " + type);
       }
     }
+    if (deferred) {
+      effect.endActionSet();
+    }
   }
 
   private static void setField(ByteBuffer in, boolean deferred, Effect.Builder effect) {

@@ -61,7 +61,7 @@ class KernelListingTest {
 
   private static List<String> selective(String listing) {
     return new KernelListing(listing)
-        .selective("leaf", INVENTORY, new FormerPorts()).stream()
+        .selective("leaf", INVENTORY, new FormerPorts(), new FormerGateways()).stream()
             .map(entry -> entry.text("text"))
             .toList();
   }
@@ -125,6 +125,46 @@ class KernelListingTest {
     assertThat(former.gone(mistyped, 61 * Times.SECOND)).isEmpty();
   }
 
+  private static final Inventory IPV6 =
+      Inventory.parse("fabric.txt", "rack 1 fd00:1::/64 leaf".getBytes(UTF_8));
+
+  private static KernelListing withIpv6(String... addresses) {
+    StringBuilder routes = new StringBuilder("== ROUTE\nfd00:1::/64 dev hosts proto kernel\n");
+    for (String address : addresses) {
+      routes.append("local " + address + " table local proto kernel metric 0 pref medium\n");
+    }
+    return new KernelListing(routes.toString());
+  }
+
+  /** N7057. */
+  @Test
+  void soIsALinkLocalOneOnARacksInterface() {
+    FormerGateways former = new FormerGateways();
+    former.gone(withIpv6("fe80::1 dev hosts", "fe80::2 dev up").gateways("leaf", IPV6), 0);
+
+    assertThat(former.gone(withIpv6().gateways("leaf", IPV6), Times.SECOND))
+        .extracting(entry -> entry.text("text"))
+        .containsExactly("address fe80::1 has gone, and may be a gateway");
+  }
+
+  /** N7058. */
+  @Test
+  void aLowerAddressThanTheGatewaysMayBeAServers() {
+    String secondary = "local 10.1.1.0 dev hosts table local proto kernel scope host src 10.1.1.1";
+    assertThat(selective(USUAL.replace("local 10.1.1.1 ", secondary + "\nlocal 10.1.1.1 ")))
+        .containsExactly("route " + secondary);
+
+    KernelListing both = withIpv6("fd00:1::25 dev hosts", "fd00:1::ff dev hosts");
+    FormerGateways former = new FormerGateways();
+    assertThat(both.selective("leaf", IPV6, new FormerPorts(), former)).hasSize(2);
+
+    former.gone(withIpv6("fd00:1::ff dev hosts").gateways("leaf", IPV6), 0);
+    former.gone(both.gateways("leaf", IPV6), Times.SECOND);
+    assertThat(both.selective("leaf", IPV6, new FormerPorts(), former))
+        .extracting(entry -> entry.get("prefix"))
+        .containsExactly(Prefix.parse("fd00:1::25"));
+  }
+
   @Test
   void aNextHopThatDoesNotAnswerIsSelectiveIfItServesAPartOfARack() {
     String silent = "== NEIGHBOUR\n10.255.0.0 dev up FAILED\n";
@@ -174,7 +214,9 @@ class KernelListingTest {
   void aRouteThatDiscardsStopsWhatItsHostsSendIfSourcesAreChecked(String check, int entries) {
     String listing = USUAL.replace("loose", check) + "== ROUTE\nblackhole 10.1.2.96/27 proto 196";
 
-    assertThat(new KernelListing(listing).selective("leaf", INVENTORY, new FormerPorts()))
+    assertThat(
+            new KernelListing(listing)
+                .selective("leaf", INVENTORY, new FormerPorts(), new FormerGateways()))
         .filteredOn(entry -> entry.find("by_source") != null)
         .hasSize(entries);
   }
@@ -198,7 +240,7 @@ class KernelListingTest {
 
   private static boolean diverts(String listing) {
     return new KernelListing(listing)
-        .selective("leaf", INVENTORY, new FormerPorts()).stream()
+        .selective("leaf", INVENTORY, new FormerPorts(), new FormerGateways()).stream()
             .anyMatch(entry -> entry.find("diverts") != null);
   }
 
@@ -348,7 +390,7 @@ class KernelListingTest {
     Function<String, List<String>> look =
         text ->
             new KernelListing(text)
-                .selective("leaf", INVENTORY, former).stream()
+                .selective("leaf", INVENTORY, former, new FormerGateways()).stream()
                     .map(entry -> entry.text("text"))
                     .toList();
 
@@ -375,7 +417,7 @@ class KernelListingTest {
 
     assertThat(
             new KernelListing(UNFILTERED + "== ROUTE\n" + route)
-                .selective("leaf", cabled, new FormerPorts()))
+                .selective("leaf", cabled, new FormerPorts(), new FormerGateways()))
         .extracting(entry -> entry.text("leads_to"))
         .containsExactly(leadsTo);
   }
@@ -402,8 +444,9 @@ class KernelListingTest {
                 .formatted(rule));
     Inventory v6 = Inventory.parse("fabric.txt", "rack 1 fd00::/64 leaf".getBytes(UTF_8));
 
-    assertThat(listing.selective("leaf", INVENTORY, new FormerPorts())).isEmpty();
-    assertThat(listing.selective("leaf", v6, new FormerPorts()))
+    assertThat(listing.selective("leaf", INVENTORY, new FormerPorts(), new FormerGateways()))
+        .isEmpty();
+    assertThat(listing.selective("leaf", v6, new FormerPorts(), new FormerGateways()))
         .extracting(entry -> entry.text("text"), entry -> entry.find("prefix"))
         .containsExactly(
             tuple("nftables inet f bans: ip6 saddr fd00::100/124 " + rule, Prefix.ANY_V6));
@@ -627,7 +670,7 @@ class KernelListingTest {
     Inventory named =
         Inventory.parse("fabric.txt", ("rack 1 10.1.1.0/24 leaf:" + port).getBytes(UTF_8));
     return new KernelListing(listing)
-        .selective("leaf", named, new FormerPorts()).stream()
+        .selective("leaf", named, new FormerPorts(), new FormerGateways()).stream()
             .map(entry -> entry.text("text"))
             .toList();
   }

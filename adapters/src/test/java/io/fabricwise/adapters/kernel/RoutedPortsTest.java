@@ -30,7 +30,7 @@ class RoutedPortsTest {
     KernelListing listing = new KernelListing("== ROUTE\n" + routes.replace(';', '\n'));
 
     assertThat(
-            listing.selective("leaf", INVENTORY, new FormerPorts()).stream()
+            listing.selective("leaf", INVENTORY, new FormerPorts(), new FormerGateways()).stream()
                 .filter(entry -> entry.find(Relations.ROUTE) == null)
                 .map(entry -> entry.prefix("prefix").toString())
                 .collect(joining(" ")))

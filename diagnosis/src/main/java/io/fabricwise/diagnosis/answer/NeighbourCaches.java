@@ -47,8 +47,10 @@ final class NeighbourCaches {
   static List<Answer.Unseen> untried(
       Scope scope, Probes probes, Scope.Span span, CaveatRecords caveats) {
     long from = span.since() - Durations.DEFAULT_WINDOW;
+    List<StateRecord> entries = caveats.discovery(new Scope.Span(from, span.until()));
     List<Stretch> stretches =
-        stretches(caveats.discovery(new Scope.Span(from, span.until())), from, span.until());
+        stretches(
+            RestartRemovals.addTo(entries, scope.history(), span.until()), from, span.until());
     for (Stretch stretch : stretches) {
       StateRecord change = stretch.last();
       if (change != null

@@ -286,16 +286,22 @@ final class ProbeReach {
       }
       // At the lowest rate, jitter alone can leave one interval empty.
       if (Times.of(each.from()) - sentThrough > Counts.INTERVAL_MICROS) {
-        return List.of(
-            new Answer.Unseen(
-                List.of(probes.sender()),
-                "the time from %s to %s, in which no probe was sent"
-                    .formatted(Times.format(sentThrough), Times.format(Times.of(each.from()))),
-                "ask about the time after it"));
+        return List.of(unsent(probes, sentThrough, Times.of(each.from())));
       }
       sentThrough = Times.of(each.to());
     }
-    return List.of();
+    long tooLong = sentThrough + Counts.INTERVAL_MICROS + 1;
+    return tooLong <= span.until() && scope.counts().lacks(sentThrough, tooLong).isEmpty()
+        ? List.of(unsent(probes, sentThrough, span.until()))
+        : List.of();
+  }
+
+  private static Answer.Unseen unsent(Probes probes, long from, long to) {
+    return new Answer.Unseen(
+        List.of(probes.sender()),
+        "the time from %s to %s, in which no probe was sent"
+            .formatted(Times.format(from), Times.format(to)),
+        "ask about the time after it");
   }
 
   /**

@@ -3,8 +3,8 @@
 import type { ComponentChildren } from "preact";
 import type { Parameters } from "./cluster";
 import { Go, here, Live } from "./place";
-import type { Answer, Vertex } from "./replies";
-import { ends } from "./when";
+import type { Answer, Loss, Vertex, Window } from "./replies";
+import { ends, iso } from "./when";
 import { change, count, entry, lasted, list, lost, outcomes, plural, share, time } from "./words";
 
 function repair({ context: { repair }, vertices }: Answer): string | undefined {
@@ -50,6 +50,13 @@ const reversed = ({ src, dst, protocol, src_host, dst_host }: Parameters) => ({
   dst_host: src_host,
 });
 
+/** An answer is about its window's last outage, so no later one may have begun. */
+function endingWith({ ended }: Loss, all: Loss[], window: Window): Parameters {
+  if (!ended) return ends(window);
+  const followed = all.some(({ began }) => began && Date.parse(began) === Date.parse(ended));
+  return { since: window.since, until: followed ? iso(Date.parse(ended) - 1) : ended };
+}
+
 export function Facts({ answer }: { answer: Answer }) {
   const { loss, context, racks, window } = answer;
   const oneWay = context.way_back !== null;
@@ -79,7 +86,7 @@ export function Facts({ answer }: { answer: Answer }) {
             {each.began ? time(each.began) : "a time that this window does not show"}
             {each.ended ? ` until ${time(each.ended)}` : ", and still at the end of the window"}.{" "}
             <Live>
-              <Go to={{ ...reversed(here()), ...ends(window) }}>Ask why</Go>
+              <Go to={{ ...reversed(here()), ...endingWith(each, back, window) }}>Ask why</Go>
             </Live>
           </>,
         ),

@@ -1,5 +1,6 @@
 import { useRef } from "preact/hooks";
 import { useReply } from "./cluster";
+import { useFirst } from "./more";
 import { Shown } from "./notices";
 import type { NodeStatus, Status } from "./replies";
 import { Row, Table } from "./table";
@@ -15,11 +16,19 @@ export function Health() {
   return <Shown loaded={loaded}>{(status) => <Report status={status} stale={stale} />}</Shown>;
 }
 
+const knowsAll = ({ complete, devices }: Status) =>
+  complete && !devices.some((each) => each.unknown);
+
 /** Records a second since the status before; null at first. */
 function useRate(status: Status): number | null {
   const last = useRef<{ at: number; records: number; rate: number | null }>();
   const at = Date.parse(status.time);
   const records = status.devices.reduce((all, device) => all + device.records, 0);
+  // A part of the devices has only a part of the records.
+  if (!knowsAll(status)) {
+    last.current = undefined;
+    return null;
+  }
   const before = last.current;
   if (before?.at === at) return before.rate;
   const rate = before ? Math.max(0, ((records - before.records) * 1000) / (at - before.at)) : null;
@@ -52,6 +61,18 @@ function State({ node }: { node: NodeStatus }) {
 
 function Report({ status, stale }: { status: Status; stale: boolean }) {
   const rate = useRate(status);
+  const known = knowsAll(status);
+  const up = status.nodes.filter((node) => node.state === "up").length;
+  const lagging = status.devices.filter((device) => device.lagging && !device.unknown);
+  lagging.sort((one, other) =>
+    (one.complete_through ?? "").localeCompare(other.complete_through ?? ""),
+  );
+  const gaps = status.devices.flatMap(({ device, gaps }) =>
+    gaps.map((gap) => ({ device, ...gap })),
+  );
+  gaps.sort((one, other) => other.from.localeCompare(one.from));
+  const [firstLagging, moreLagging] = useFirst(lagging, LISTED);
+  const [firstGaps, moreGaps] = useFirst(gaps, LISTED);
   if (stale) {
     return (
       <section class="verdict doubtful">
@@ -60,38 +81,32 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
       </section>
     );
   }
-  const up = status.nodes.filter((node) => node.state === "up").length;
-  const lagging = status.devices.filter((device) => device.lagging);
-  lagging.sort((one, other) =>
-    (one.complete_through ?? "").localeCompare(other.complete_through ?? ""),
-  );
-  const gaps = status.devices.flatMap(({ device, gaps }) =>
-    gaps.map((gap) => ({ device, ...gap })),
-  );
-  gaps.sort((one, other) => other.from.localeCompare(one.from));
   const well =
-    status.complete &&
+    known &&
     up === status.nodes.length &&
     !status.nodes.some(warnings) &&
     lagging.length === 0 &&
     gaps.every((gap) => gap.to);
-  const more = (all: unknown[]) =>
-    all.length > LISTED && <p class="quiet">and {count(all.length - LISTED)} more</p>;
+  const none = <p class="quiet">{known ? "None." : "Unknown."}</p>;
+  const others = !known && <p class="quiet">Any others are unknown.</p>;
+  const behind = known
+    ? `${count(lagging.length)} of ${plural(status.devices.length, "device")}`
+    : "an unknown number of devices";
+  const measured = rate === null ? "measuring…" : `${count(rate)} state records a second`;
   return (
     <>
-      {!status.complete && (
+      {!known && (
         <p class="notice incomplete" role="alert">
           <strong>▲ INCOMPLETE: too few nodes answer to list every device.</strong>
         </p>
       )}
       <section class={`verdict ${well ? "no_fault" : "doubtful"}`}>
         <h1>
-          {up} of {plural(status.nodes.length, "node")} up, {count(lagging.length)} of{" "}
-          {plural(status.devices.length, "device")} lagging
+          {up} of {plural(status.nodes.length, "node")} up, {behind} lagging
         </h1>
         <dl>
           <dt>Recording</dt>
-          <dd>{rate === null ? "measuring…" : `${count(rate)} state records a second`}</dd>
+          <dd>{known ? measured : "unknown"}</dd>
           <dt>Copies</dt>
           <dd>
             {up === status.nodes.length
@@ -117,19 +132,18 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
           <Table heads={["Tier", "Expired"]}>
             {(["changes", "counts", "packets"] as const).map((tier) => {
               const before = status.retention[tier];
-              return (
-                <Row key={tier} cells={[tier, before ? `before ${time(before)}` : "nothing"]} />
-              );
+              const expired = before ? `before ${time(before)}` : "nothing";
+              return <Row key={tier} cells={[tier, known ? expired : "unknown"]} />;
             })}
           </Table>
         </section>
         <section aria-label="Lagging devices">
           <h2>Lagging devices</h2>
           {lagging.length === 0 ? (
-            <p class="quiet">None.</p>
+            none
           ) : (
             <Table heads={["Device", "Complete through", "Behind"]}>
-              {lagging.slice(0, LISTED).map(({ device, complete_through: through }) => (
+              {firstLagging.map(({ device, complete_through: through }) => (
                 <Row
                   key={device}
                   cells={[
@@ -141,15 +155,16 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
               ))}
             </Table>
           )}
-          {more(lagging)}
+          {moreLagging}
+          {lagging.length > 0 && others}
         </section>
         <section aria-label="Gaps">
           <h2>Gaps</h2>
           {gaps.length === 0 ? (
-            <p class="quiet">None.</p>
+            none
           ) : (
             <Table heads={["Device", "In", "From", "For"]}>
-              {gaps.slice(0, LISTED).map(({ device, stream = "state", from, to }) => (
+              {firstGaps.map(({ device, stream = "state", from, to }) => (
                 <Row
                   key={device + stream + from}
                   cells={[device, stream, time(from), to ? span(from, to) : "still open"]}
@@ -157,7 +172,8 @@ function Report({ status, stale }: { status: Status; stale: boolean }) {
               ))}
             </Table>
           )}
-          {more(gaps)}
+          {moreGaps}
+          {gaps.length > 0 && others}
         </section>
       </div>
     </>

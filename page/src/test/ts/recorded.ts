@@ -38,7 +38,7 @@ export function recordedByHand(): string {
   };
   const given = { source: "inventory" };
   const prefix = (rack: number) => `10.9.${rack - 100}.0/24`;
-  const racks = [100, 101, 102, 103];
+  const racks = [100, 101, 102, 103, 200, 201];
   add("inventory", 0, "repository", { device: "repo" }, {}, given);
   for (const rack of racks) {
     const edge = `edge-${rack}`;
@@ -92,6 +92,25 @@ export function recordedByHand(): string {
   );
   deny(102, [...facts, line(10, 20, "deny 102")]);
   deny(103, [line(10, 30, "deny 103"), "app-late/1/7"]);
+  // Rack 201 denies rack 200 twice: until a revert, and then for good.
+  for (const [seconds, number, reverted] of [
+    [12, 1, false],
+    [20, 1, true],
+    [35, 2, false],
+  ] as const) {
+    const source = { file: "twice.conf", line: number };
+    const edit = { source, ...(reverted && { op: "delete" }) };
+    const causes = [add("repo", seconds, "twice", { number }, {}, edit)];
+    const key = {
+      name: `twice-${number}`,
+      priority: 9,
+      src: prefix(200),
+      dst: prefix(201),
+      port: 0,
+    };
+    const placed = { rule: "place", causes, ...(reverted && { op: "underive" }) };
+    add("edge-201", seconds + 0.1, "acl", key, { action: "deny" }, placed);
+  }
   for (let n = 1; n <= 700; n++)
     add("repo", 40, "bulk", { n }, {}, { source: { file: "bulk.conf", line: n } });
   add("edge-103", 20, "meter", { cookie: COOKIE }, { rate: "silver" }, given);

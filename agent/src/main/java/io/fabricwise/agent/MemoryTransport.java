@@ -117,7 +117,9 @@ public final class MemoryTransport implements Transport {
     } else if (batch.getIncarnation() == life.incarnation()) {
       return batch.getBegan() != life.began();
     }
-    return batch.getCompleteThrough() >= life.began() || batch.getBegan() >= life.began();
+    return batch.getClaimToken() != 0
+        || batch.getCompleteThrough() >= life.began()
+        || batch.getBegan() >= life.began();
   }
 
   private void add(StreamId stream, long seq, byte[] entry) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fabricwise.wire.SpoolNote;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -42,6 +43,12 @@ final class LeftoverMarks {
       }
     }
     marks.sayAtMost(requireNonNull(limits.ceilingEntry(lastSeq)).getValue());
+  }
+
+  /** The mark that holds once the entries through this one are saved, or 0. Limit them first. */
+  long after(long lastSeq) {
+    Map.Entry<Long, Long> whole = limits.floorEntry(lastSeq);
+    return whole == null ? 0 : whole.getValue();
   }
 
   /** What was vouched for later counts too, unless the clock had to be put right in between. */

@@ -12,7 +12,10 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.packet.IpProtocol;
 import io.fabricwise.model.packet.Outcome;
+import io.fabricwise.model.Prefix;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -172,9 +175,43 @@ class ProbeCoverageTest {
         .isEqualTo(complete);
   }
 
+  /** N70. Of the pair's two paths, the traces show one, or both, or are cut short. */
+  @ParameterizedTest
+  @CsvSource({"1, 5, false", "2, 5, true", "1, 4, true"})
+  void aLinkThatNoTraceCrossesIsNamed(int planes, int hops, boolean complete) {
+    List<String> switches = new ArrayList<>();
+    for (int plane = 0; plane < 2; plane++) {
+      switches.addAll(
+          List.of("tor-0", "agg-0-" + plane, "spine-" + plane + "-0", "agg-1-" + plane, "tor-2"));
+    }
+    switches.addAll(List.of("tor-0", "agg-0-0", "spine-0-1", "agg-1-0", "tor-2"));
+    switches.addAll(List.of("tor-0", "agg-0-1", "spine-1-1", "agg-1-1", "tor-2"));
+    for (String name : Set.copyOf(switches)) {
+      state(name, "unseen", Map.of("part", "it"), Map.of("listed_on", name + ".kernel"));
+      Prefix own = rack(3).host(1 + switches.indexOf(name));
+      state(name + ".kernel", "own_address", Map.of("address", own), Map.of());
+    }
+    for (int flow = 0; flow < 30; flow++) {
+      int way = planes == 1 ? flow % 2 * 2 : flow % 4;
+      List<Prefix> path =
+          switches.subList(5 * way, 5 * way + hops).stream()
+              .map(name -> rack(3).host(1 + switches.indexOf(name)))
+              .toList();
+      state("probe-0", "probe_path", Map.of("rack", 2, "flow", "f" + flow), Map.of("hops", path));
+    }
+    fabric.at(20);
+    state("probe-0", "probe_round", Map.of("rack", 2), Map.of("began", TinyFabric.micros(1)));
+
+    Answer answer = afterAllArriveAt(60);
+
+    assertThat(answer.complete()).isEqualTo(complete);
+    assertThat(answer.context().unseen().toString().contains("its link to agg-0-1"))
+        .isEqualTo(!complete);
+  }
+
   /** The same records are left if a path loses all, and no probe happens to be hashed to it. */
   @Test
-  @ExpectedToFail(value = "No fix is possible: N70", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "N70, where no trace shows the paths", withExceptions = AssertionError.class)
   void noPathIsLeftToChance() {
     assertThat(afterAllArriveAt(60).context().assumed())
         .noneMatch(each -> each.that().contains("1 time in"));

@@ -226,6 +226,7 @@ record BlindSpots(
       List<Answer.Unseen> unprobed =
           Stream.of(
                   ways.unprobed(),
+                  TracedLinks.unprobed(scope, probes, caveats, span.until()),
                   ProbeReach.pause(scope, probes, new Scope.Span(from, span.until())),
                   NeighbourCaches.untried(
                       scope, probes, new Scope.Span(from, span.until()), caveats),

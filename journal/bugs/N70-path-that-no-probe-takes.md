@@ -16,5 +16,8 @@
 
 **Since then.** See [what adapters cannot see](what-adapters-cannot-see.md), which supersedes the above.
 
-**No fix is possible.** In one history a path drops everything, and no probe is hashed to it. In the other that path is sound. All probes arrive in both, and none records its path. One answer must serve both. To call it incomplete would leave every healthy fabric incomplete for ever. "No fault seen", with what it takes on trust in `context.assumed`, is true of both.
-So this is an assumption in the manual, and no longer a known issue. `ProbeCoverageTest.noPathIsLeftToChance` stays, and is expected to fail.
+**Traces.** This was once said to have no fix, since no record had a probe's path. Probes now trace their flows. Once every flow has been traced from end to end, with no change of the pair's paths since, `TracedLinks` names each link that none crosses, and the answer is incomplete.
+`ProbeCoverageTest.aLinkThatNoTraceCrossesIsNamed` shows it. It costs an answer that rests on probes up to three more reads.
+
+**What is left of that.** Open vSwitch answers no trace, nor does a router that hides its address. A window that begins after the last round of traces did is not checked, and parallel cables look alike. Then a dead path that no probe takes leaves the records of a sound one, and the answer states the odds.
+`ProbeCoverageTest.noPathIsLeftToChance` stays, and is expected to fail.

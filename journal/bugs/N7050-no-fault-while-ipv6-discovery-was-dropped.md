@@ -8,7 +8,7 @@
 
 **Fix.** `Solicitations` records a selective entry while a way that passed them is gone, or a flow drops them.
 
-**Test.** `BelowIpTest`.
+**Test.** `BelowIpTest`. Its case for what is left is expected to fail.
 
 **Cost.** After a deliberate change of that way, IPv6 answers are incomplete until the adapter is restarted.
 

@@ -20,3 +20,4 @@ A connection's first listing is checked likewise. A removal that stands keeps th
 **What is left.** A script that is held up for over 0.25 s just after a spoilt listing, or the same route skipped in every listing of that time.
 
 **Tests.** `ListingFeedTest.anIpv6RouteThatIsBackAtOnceWasOnlySkipped`, which failed before, and the one after it.
+`soWasOneThatIsBackInALateListing` shows what is left, and is expected to fail.

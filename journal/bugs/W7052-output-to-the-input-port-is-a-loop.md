@@ -7,3 +7,5 @@
 **Cause.** The rule `emit_back` says so on purpose. Two bridges that point at each other are the usual loop, and on Open vSwitch it always ends like this.
 
 **Not changed.** No other symptom is truer: no route discards the packets, and the next hop is alive. A new one would be a new value in every answer and count. docs/openflow.md now says what `loop` means there.
+
+**Test.** `PipelineTest.aPacketThatIsNotSentBackIsInNoLoop`, which is expected to fail.

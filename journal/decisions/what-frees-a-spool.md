@@ -12,5 +12,7 @@ One method, `Outbox.stop`, served for abandoning, refusal and shutdown, and it r
 `Backlog.acknowledge` is the one place. The only other runs that are released are damaged, or copies of others.
 
 **Test.** `SpoolFaultsTest` stops, kills, refuses, supersedes, ends and abandons a writer at random, among outages. It parses the files itself after every step. Whatever it has ever seen there must be saved or still there, and at the end a healthy cluster must have been sent all that it would take.
+With the old release of runs put back, 22 of its 25 seeds fail. Of 600 seeds, 13 first failed because the stand-in for the recorders granted a claim of an older number, which no recorder does. With that mended, all pass.
+It does not notice an ended device that is dropped after its successor has opened: no seed kept its streams waiting that long.
 
 **Cost.** What the cluster will never take stays until someone deletes it, and pins the rest of its file, which is a thirty-second of the spool. That includes a superseded writer's last records.

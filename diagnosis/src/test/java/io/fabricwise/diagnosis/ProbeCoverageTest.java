@@ -12,11 +12,10 @@ import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.packet.IpProtocol;
 import io.fabricwise.model.packet.Outcome;
-import io.fabricwise.model.Prefix;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -211,7 +210,9 @@ class ProbeCoverageTest {
 
   /** The same records are left if a path loses all, and no probe happens to be hashed to it. */
   @Test
-  @ExpectedToFail(value = "N70, where no trace shows the paths", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "N70, where no trace shows the paths",
+      withExceptions = AssertionError.class)
   void noPathIsLeftToChance() {
     assertThat(afterAllArriveAt(60).context().assumed())
         .noneMatch(each -> each.that().contains("1 time in"));

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ListingFeedTest {
@@ -130,6 +131,16 @@ class ListingFeedTest {
             madeAt(back, other, discard(prefix)));
 
     assertThat(lacking.table().size()).isEqualTo(routes);
+  }
+
+  /** The script was held up just after the listing that skipped it. */
+  @Test
+  @ExpectedToFail(value = "N9023", withExceptions = AssertionError.class)
+  void soWasOneThatIsBackInALateListing() throws IOException {
+    byte[] route = discard("2001:db8:1::/64");
+    arrive(0, madeAt("700.00", route));
+
+    assertThat(arrive(2, madeAt("701.00"), madeAt("701.40", route)).table().size()).isOne();
   }
 
   @Test

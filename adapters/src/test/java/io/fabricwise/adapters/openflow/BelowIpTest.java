@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flows that stop packets below IP, and spare the probes. */
 class BelowIpTest {
@@ -51,7 +52,7 @@ class BelowIpTest {
   /** N7050. */
   @Test
   void aWayForSolicitationsIsMissedUntilItIsBack() {
-    start();
+    start(PASS);
     assertThat(selective()).isEmpty();
 
     apply(PASS, true);
@@ -63,7 +64,7 @@ class BelowIpTest {
 
   @Test
   void aDropOfSolicitationsCountsUnlessItIsBelowTheFlowsThatPassThem() {
-    start();
+    start(PASS);
     apply("priority=20,ipv6,ipv6_dst=ff00::/8,actions=drop", false);
     assertThat(selective()).isEmpty();
 
@@ -71,16 +72,25 @@ class BelowIpTest {
     assertThat(selective()).singleElement().asString().contains("drops IPv6 neighbour");
   }
 
+  /** Nothing tells this switch from one that never carried them. */
+  @Test
+  @ExpectedToFail(value = "N7050, before the adapter starts", withExceptions = AssertionError.class)
+  void aWayThatWentBeforeTheFirstListingIsMissedToo() {
+    start("priority=30,arp,in_port=1,actions=output:2");
+
+    assertThat(selective()).isNotEmpty();
+  }
+
   private static Flow flow(String line) {
     return new FlowSyntax(port -> port).flow(line).orElseThrow();
   }
 
-  private void start() {
+  private void start(String line) {
     News news = new News();
     for (String number : List.of("1", "2")) {
       news.ports.add(new Port(number, "p" + number, true, true, false, false, false, true));
     }
-    news.flows.add(new News.Update(flow(PASS), false, false));
+    news.flows.add(new News.Update(flow(line), false, false));
     bridge.restate(device, news);
   }
 

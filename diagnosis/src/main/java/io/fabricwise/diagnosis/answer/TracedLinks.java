@@ -21,7 +21,9 @@ import java.util.Set;
 final class TracedLinks {
   private TracedLinks() {}
 
-  /** The links that the pair's packets could take at a time, and that the traces show no probe to. */
+  /**
+   * The links that the pair's packets could take at a time, and that the traces show no probe to.
+   */
   static List<Answer.Unseen> unprobed(
       Scope scope, Probes probes, CaveatRecords caveats, long time) {
     if (!caveats.hasListers() || !isTraced(scope, probes, time)) {

@@ -12,6 +12,7 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.model.packet.RackPair;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request's history, in which nothing waits for the counts or packets of a device that has
- * restarted as one that keeps none. After the restart it reads as a device that never counted. A
- * read from before the restart finds a gap there.
+ * One request's history, in which nothing waits for streams that were marked though their device
+ * counted nothing, as release 0.2.0 did, and that ended with a restart. After the restart it reads
+ * as a device that never counted. A read from before the restart finds a gap there. A device that
+ * did count is waited for, since its next counts may only be late.
  */
 public final class StoppedCounts extends ForwardingHistory<History> {
   /** Streams that are less late than this are taken to be on their way, which costs no read. */
@@ -30,6 +32,8 @@ public final class StoppedCounts extends ForwardingHistory<History> {
 
   /** As each device's first read of state found it. */
   private final Map<String, Coverage> state = new ConcurrentHashMap<>();
+
+  private final Map<String, Boolean> counted = new ConcurrentHashMap<>();
 
   public StoppedCounts(History history) {
     super(history);
@@ -54,7 +58,7 @@ public final class StoppedCounts extends ForwardingHistory<History> {
     List<Result<T>> results = new ArrayList<>(found);
     for (int i : silent) {
       Coverage own = requireNonNull(state.get(reads.get(i).device()));
-      Coverage seen = afterRestart(found.get(i).coverage(), own, reads.get(i).since());
+      Coverage seen = afterRestart(reads.get(i), found.get(i).coverage(), own);
       results.set(i, new Result<>(found.get(i).items(), seen));
     }
     return results;
@@ -79,16 +83,18 @@ public final class StoppedCounts extends ForwardingHistory<History> {
     }
   }
 
-  private static Coverage afterRestart(Coverage counts, Coverage state, long since) {
+  private Coverage afterRestart(Read<?> read, Coverage counts, Coverage state) {
     long last = counts.lives().getLast().incarnation();
     Coverage.Life next =
         state.lives().stream().filter(life -> life.incarnation() > last).findFirst().orElse(null);
     // A gap in the counts is a state record. So it shows that the device counts before they do.
     if (next == null
+        || state.completeThrough() < next.began() + LONG_SILENCE
         || counts.holes().stream()
-            .anyMatch(hole -> hole.reason() == Reason.GAP && hole.to() > next.began())) {
+            .anyMatch(hole -> hole.reason() == Reason.GAP && hole.to() > next.began())
+        || hadCounted(read.device(), counts.completeThrough())) {
       return counts;
-    } else if (since >= next.began()) {
+    } else if (read.since() >= next.began()) {
       return Coverage.NOTHING;
     }
     long through = Math.max(next.began(), state.completeThrough());
@@ -96,6 +102,17 @@ public final class StoppedCounts extends ForwardingHistory<History> {
     lives.add(new Coverage.Life(next.incarnation(), next.began(), through, 0));
     return new Coverage(lives, counts.holes(), true, counts.forgotten())
         .withGap(Math.min(counts.completeThrough() + 1, next.began()), through + 1);
+  }
+
+  private boolean hadCounted(String device, long until) {
+    return counted.computeIfAbsent(
+        device,
+        _ -> {
+          Read.Traffic latest =
+              new Read.Traffic(device, RackPair.ANY, until - Durations.DEFAULT_WINDOW, until);
+          Result<?> rows = history.read(latest);
+          return !rows.items().isEmpty() || !rows.coverage().reachable();
+        });
   }
 
   @Override

@@ -6,8 +6,8 @@
 
 **Cause.** The lock is reentrant, so the handler ran between numbering a record and queueing it.
 
-**Fix.** One `dict.setdefault` both numbers and queues. An interrupted call finds its number taken, and tries the next.
+**Fix.** One step checks the number and queues the record. An interrupted call finds its number taken, and tries the next.
 
 **Test.** `LossTest.test_a_signal_handler_records_inside_another_call`.
 
-**Cost.** `flush` and `close` raise in a handler that has interrupted a call. The fix relies on CPython running no handler inside that one step.
+**Cost.** The first fix caused [L7151](L7151-close-in-a-handler-lost-records.md). The fix relies on CPython running no handler inside that one step.

@@ -12,4 +12,4 @@
 
 **Cost.** A takeover can wait up to 2 s.
 
-**What is left.** In an outage `device()` returns unanswered after 10 s, as programs of 0.2.0 expect it to return. If the name then proves taken, the device stops with `Refused`.
+**What is left.** In an outage `device()` returns unanswered after 10 s, as programs of 0.2.0 expect it to return. If the name then proves taken, the device stops with `Refused`. So it does if the last writer began within the second by which its clock was ahead, since that has the higher number.

@@ -70,3 +70,17 @@ All were found by reading, and then shown by tests.
 
 **Still left.** Two cases were taken on trust, until [L4701](L4701-drained-node-deleted-on-trust.md).
 A drained node whose version is the longer keeps it, and logs an error, but reports no split until the holders have caught up with its length.
+
+## After a sweep, a restart or a drain
+
+Found by a model reading the lists above, and shown by tests.
+
+| Remainder | Now | Test |
+|---|---|---|
+| The longer version was swept past the shorter one's end. The shorter node appended the stubs, took their hash, and the two versions passed for one | A copy with a stub also gives the sender's hash at the asker's end, or just before the run in which that lies. "Past hashes are not kept" was wrong: each block's first is, so any costs one read | `SplitHistoryTest.aSweepOfWhatANodeLacks*` |
+| All who knew restarted while one version was away | A node reports what is in its file `SPLIT` from its start, until it and the other holders have caught up and compared | `SplitTest.norDoRestartsOfAllWhoKnow*` |
+| A drained node with the longer version reported nothing | It compares its own past hash with a holder's end | `SplitTest.aNodeThatIsDrainedWhileItIsAwayFindsItWithTheLonger*` |
+
+**Cost.** Each piece of a copy that has a stub reads one more block at both ends. A node that restarts during a split leaves the device out until no neighbour is away.
+
+**What no comparison can find.** Versions that differ only in changes which the peers have swept. And a version is still [given up](#what-is-given-up) if its node dies within a second of the vote. Syncing each confirmation before the acknowledgement would end that. It was not built: it doubles every write's wait, to save one outcome of the three faults of [L30](L30-old-disk-votes.md), and the bytes are kept.

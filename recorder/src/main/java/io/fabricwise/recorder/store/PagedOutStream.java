@@ -178,6 +178,11 @@ final class PagedOutStream implements StreamLog {
   }
 
   @Override
+  public Past pastAt(long seq) {
+    return open().pastAt(seq);
+  }
+
+  @Override
   public Sealed readSealed(long fromSeq, long toSeq, int maxCharge) {
     return open().readSealed(fromSeq, toSeq, maxCharge);
   }

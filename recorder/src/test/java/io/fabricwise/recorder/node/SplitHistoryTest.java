@@ -4,16 +4,26 @@ import static io.fabricwise.recorder.node.SupervisedCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fabricwise.model.StreamId;
+import io.fabricwise.model.StreamKind;
+import io.fabricwise.model.Times;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordCodec;
 import io.fabricwise.model.codec.RecordJson;
+import io.fabricwise.model.history.Forgotten;
+import io.fabricwise.recorder.store.Expiry;
 import io.fabricwise.recorder.store.Store;
+import io.fabricwise.recorder.streams.Streams;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** One node returns with another content for an id than its peers have confirmed. */
 class SplitHistoryTest {
@@ -63,6 +73,46 @@ class SplitHistoryTest {
       for (String node : cluster.folder.names()) {
         eventually().until(() -> explained(cluster, node).contains("second-version"));
       }
+    }
+  }
+
+  /** The peers' second and third changes are stubs, so with two the node ends inside their run. */
+  @ParameterizedTest
+  @CsvSource({"1, first-version", "2, first-version", "2, second-version"})
+  void aSweepOfWhatANodeLacksNeitherHidesASplitNorInventsOne(
+      int length, String version, @TempDir Path directory) throws Exception {
+    try (SupervisedCluster cluster = new SupervisedCluster(directory.resolve("cluster"), "")) {
+      cluster.record(A, deny(version) + (length > 1 ? deny("old", 2) : ""));
+      eventually().until(() -> confirmed(cluster, ODD) == length);
+      cluster.stopAll();
+      Path data = cluster.folder.dataDir(ODD);
+      Path aside = Files.move(data, directory.resolve("aside"));
+      List<String> peers = List.of(A, "recorder-1");
+      for (String node : peers) {
+        cluster.wipe(node);
+      }
+      cluster.startAll();
+      cluster.record(A, deny("second-version") + deny("old", 2) + deny("old", 3) + deny("old", 4));
+      cluster.stop(ODD);
+      for (String node : peers) {
+        eventually().until(() -> confirmed(cluster, node) == 4);
+        cluster.store(node).flush();
+        StreamId id = new StreamId("config", 1, StreamKind.STATE);
+        long floor = Times.of(time.plusSeconds(10));
+        Expiry expiry = cluster.store(node).expiry();
+        assertThat(expiry.sweep(id, Roaring64NavigableMap.bitmapOf(2, 3), floor, Forgotten.NOTHING))
+            .isEqualTo(2);
+      }
+      Files.move(data, directory.resolve("unused"));
+      Files.move(aside, data);
+
+      cluster.start(ODD);
+
+      boolean differs = version.equals("first-version");
+      Streams odd = cluster.streams(ODD);
+      eventually().until(() -> confirmed(cluster, ODD) == 4 || !odd.splitDevices().isEmpty());
+      assertThat(odd.splitDevices()).isEqualTo(differs ? Set.of("config") : Set.of());
+      assertThat(confirmed(cluster, ODD)).isEqualTo(differs ? length : 4);
     }
   }
 

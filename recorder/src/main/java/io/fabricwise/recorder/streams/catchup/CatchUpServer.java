@@ -1,10 +1,12 @@
 package io.fabricwise.recorder.streams.catchup;
 
+import com.google.protobuf.ByteString;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.SealedBlocks;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.StreamLog.Suffix;
 import io.fabricwise.recorder.store.StreamStore.Lane;
+import io.fabricwise.recorder.store.Stub;
 import io.fabricwise.recorder.store.blockstore.BlockStoreException;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.Network.Link;
@@ -200,7 +202,8 @@ public final class CatchUpServer {
             .setExpiredFrom(suffix.expiredFrom())
             .setExpiredBefore(suffix.expiredBefore());
       }
-      if (wanted.getTakesRepeats() && log.id().kind() == StreamKind.STATE) {
+      boolean isState = log.id().kind() == StreamKind.STATE;
+      if (wanted.getTakesRepeats() && isState) {
         suffix.entries().forEach(repeats::add);
         while (repeats.leaveRoomIn(room) && first + repeats.packed().size() <= last) {
           log.read(first + repeats.packed().size(), last, room - repeats.charge())
@@ -210,10 +213,19 @@ public final class CatchUpServer {
       } else {
         copy.addAllEntries(suffix.entries());
       }
+      long theirs = Math.min(wanted.getHead().getConfirmedLength(), last);
+      if (isState && theirs > 0 && (hasStub(suffix.entries()) || hasStub(repeats.packed()))) {
+        StreamLog.Past past = log.pastAt(theirs);
+        copy.setPastSeq(past.seq()).setPastHash(past.hash());
+      }
     } catch (BlockStoreException e) {
       // One damaged block must not keep the asker from the other streams, or the other peer.
       LOG.error("{}: cannot read entry {} for a peer", log.id(), copy.getFirstSeq(), e);
     }
     copy.addAllEntries(repeats.packed());
+  }
+
+  private static boolean hasStub(List<ByteString> entries) {
+    return entries.stream().anyMatch(entry -> !entry.isEmpty() && Stub.is(entry));
   }
 }

@@ -21,9 +21,9 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * Finds out whether a peer's longer stream continues the one here. Past hashes are not kept, so it
- * reads the peer's further entries, carries its own hash through them, and compares at the end. It
- * stores none of them, and has one fetch out at a time.
+ * Finds out whether a peer's longer stream continues the one here. It reads the peer's further
+ * entries, carries its own hash through them, and compares at the end. It stores none of them, and
+ * has one fetch out at a time.
  */
 final class Continuations {
   private static final int STREAMS_PER_FETCH = 64;
@@ -33,7 +33,7 @@ final class Continuations {
   enum Verdict {
     CONTINUES,
     DIFFERS,
-    /** Retention has taken some of the further entries. */
+    /** Retention has taken the entries that would tell. */
     UNKNOWN
   }
 
@@ -41,7 +41,7 @@ final class Continuations {
    * This node's hash, carried through the peer's entries up to a length. The goal stays where it
    * was at first, or a busy stream might never be caught up with.
    */
-  private record Position(String peer, long length, long hash, Head goal) {}
+  private record Position(StreamLog own, String peer, long length, long hash, Head goal) {}
 
   private final Host host;
   private final BiConsumer<StreamId, Verdict> onVerdict;
@@ -58,7 +58,7 @@ final class Continuations {
   /** There is no verdict if the peer does not answer, or cannot read the entries. */
   void compare(String peer, Head theirs, StreamLog own) {
     long length = own.confirmed().length();
-    open.putIfAbsent(own.id(), new Position(peer, length, own.hashAt(length), theirs));
+    open.putIfAbsent(own.id(), new Position(own, peer, length, own.hashAt(length), theirs));
   }
 
   void clear() {
@@ -114,11 +114,20 @@ final class Continuations {
     tick();
   }
 
+  private static Verdict byItsPast(Position from, Copy copy) {
+    if (copy.getPastSeq() == from.length()) {
+      return copy.getPastHash() == from.hash() ? Verdict.CONTINUES : Verdict.DIFFERS;
+    }
+    return Splits.differsAt(from.own(), copy.getPastSeq(), copy.getPastHash())
+        ? Verdict.DIFFERS
+        : Verdict.UNKNOWN;
+  }
+
   private void advance(StreamId id, Position from, Copy copy) {
     long lacking = from.goal().getConfirmedLength() - from.length();
     List<ByteString> entries = copy.getEntriesList().stream().limit(lacking).toList();
     if (copy.hasHashAfterExpired() || entries.stream().anyMatch(Stub::is)) {
-      onVerdict.accept(id, Verdict.UNKNOWN);
+      onVerdict.accept(id, byItsPast(from, copy));
       return;
     } else if (copy.getFirstSeq() != from.length() + 1 || entries.isEmpty()) {
       return;
@@ -128,7 +137,9 @@ final class Continuations {
       hash = StreamHash.next(hash, entry);
     }
     if (entries.size() < lacking) {
-      open.put(id, new Position(from.peer(), from.length() + entries.size(), hash, from.goal()));
+      open.put(
+          id,
+          new Position(from.own(), from.peer(), from.length() + entries.size(), hash, from.goal()));
     } else {
       boolean same = hash == from.goal().getConfirmedHash();
       onVerdict.accept(id, same ? Verdict.CONTINUES : Verdict.DIFFERS);

@@ -43,7 +43,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A longer stream may be {@linkplain Splits another version}, so one of those nodes must also
  * have been {@linkplain Continuations seen to continue} what is here. A device that has been split
- * is noted on the disk, and is reported as split until then.
+ * is noted on the disk, and is reported as split until then. So is one that this node keeps, from
+ * its start until it and the other holders have compared their copies.
  */
 public final class Leftovers {
   private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
@@ -80,6 +81,11 @@ public final class Leftovers {
   private final Continuations continuations;
   private final Map<Integer, Leftover> left = new TreeMap<>();
   private Set<String> wereSplit;
+
+  /** Those of them that it keeps, and has not compared since its start. */
+  private final Set<String> uncompared;
+
+  private boolean hasMadeUpForAbsences;
   private long complainAt = Long.MIN_VALUE;
 
   public Leftovers(Host host, Replica replica, Peers peers, CatchUpState standing, Splits splits) {
@@ -90,6 +96,7 @@ public final class Leftovers {
     this.standing = standing;
     continuations = new Continuations(host, this::onVerdict);
     wereSplit = host.store().splitDevices();
+    uncompared = new HashSet<>(wereSplit);
     followMap();
   }
 
@@ -110,7 +117,8 @@ public final class Leftovers {
   }
 
   /** Asks about one shard at most, and about each ever less often. */
-  public void tick() {
+  public void tick(boolean mayHaveMissedWrites) {
+    hasMadeUpForAbsences = !mayHaveMissedWrites;
     noteSplits();
     continuations.tick();
     for (Map.Entry<Integer, Leftover> entry : left.entrySet()) {
@@ -137,6 +145,7 @@ public final class Leftovers {
     if (wereSplit.isEmpty() && splits.devices().isEmpty()) {
       return;
     }
+    uncompared.removeIf(device -> !host.keeps(device) || hasCompared(device));
     Set<String> devices = new TreeSet<>(wereSplit);
     devices.removeIf(device -> host.keeps(device) && hasCompared(device));
     devices.addAll(splits.devices());
@@ -149,7 +158,10 @@ public final class Leftovers {
       wereSplit = split;
       host.store().saveSplitDevices(split);
     }
-    splits.setLeftBehind(Set.copyOf(Sets.filter(split, this::mayHaveAnotherVersionOf)));
+    splits.setRemembered(
+        Set.copyOf(
+            Sets.filter(
+                split, device -> uncompared.contains(device) || mayHaveAnotherVersionOf(device))));
   }
 
   private boolean mayHaveAnotherVersionOf(String device) {
@@ -158,8 +170,13 @@ public final class Leftovers {
         && !replica.logsOf(device).stream().allMatch(log -> shard.continued.contains(log.id()));
   }
 
+  /** The shorter copy finds a split, so the peers must have caught up too. */
   private boolean hasCompared(String device) {
-    return standing.hasCaughtUp() && host.peersOf(device).stream().allMatch(peers::isUp);
+    List<String> others = host.peersOf(device);
+    return standing.hasCaughtUp()
+        && hasMadeUpForAbsences
+        && peers.statuses().stream()
+            .allMatch(node -> !others.contains(node.name()) || (node.up() && node.caughtUp()));
   }
 
   public void onHeads(String from, Heads heads) {
@@ -183,7 +200,7 @@ public final class Leftovers {
         Head head = theirs.get(log.id());
         if (head != null) {
           covered &= covers(head, log);
-          compareContent(shard, peer, head, log);
+          compareContent(shard, peer, caughtUp, head, log);
         } else if (caughtUp && hasBeenFreed(log, byDevice.get(device))) {
           shard.continued.add(log.id());
         } else {
@@ -215,7 +232,8 @@ public final class Leftovers {
             || theirs.getConfirmedHash() == own.hashAt(length));
   }
 
-  private void compareContent(Leftover shard, String peer, Head theirs, StreamLog own) {
+  private void compareContent(
+      Leftover shard, String peer, boolean caughtUp, Head theirs, StreamLog own) {
     StreamId id = own.id();
     List<String> nodes = host.replicasOf(id.device());
     if (shard.continued.contains(id) || shard.undecided.contains(id)) {
@@ -223,7 +241,12 @@ public final class Leftovers {
     } else if (splits.differs(own, theirs)) {
       onVerdict(id, Verdict.DIFFERS);
     } else if (!covers(theirs, own)) {
-      return;
+      // A holder that has caught up is seldom shorter, so this reads few blocks.
+      if (caughtUp
+          && !wereSplit.contains(id.device())
+          && Splits.differsAt(own, theirs.getConfirmedLength(), theirs.getConfirmedHash())) {
+        onVerdict(id, Verdict.DIFFERS);
+      }
     } else if (theirs.getConfirmedLength() == own.confirmed().length()
         || own.confirmed().length() == 0
         || !splits.isComparable(id)) {

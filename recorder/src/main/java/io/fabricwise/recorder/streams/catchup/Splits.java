@@ -7,6 +7,7 @@ import io.fabricwise.model.StreamKind;
 import io.fabricwise.recorder.store.StreamHash;
 import io.fabricwise.recorder.store.StreamLog;
 import io.fabricwise.recorder.store.Stub;
+import io.fabricwise.recorder.store.blockstore.BlockStoreException;
 import io.fabricwise.recorder.streams.Host;
 import io.fabricwise.recorder.streams.replica.StreamEnd;
 import io.fabricwise.wire.peer.Head;
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * <p>The replica that finds a split tells every node in its pings. A node that restarts compares
  * again as it catches up. So what it found, and what was found of it, stands until it has done so.
  *
- * <p>A node that a device has left does not catch up on it. {@link Leftovers} says what it reports.
+ * <p>{@link Leftovers} keeps them on the disk, and says what a node reports from there: after a
+ * restart, and of a device that has left it, on which it does not catch up.
  */
 public final class Splits {
   private static final Logger LOG = LoggerFactory.getLogger(Splits.class);
@@ -49,7 +51,7 @@ public final class Splits {
 
   private final Host host;
   private final Map<String, Peer> peers = new TreeMap<>();
-  private Set<String> leftBehind = Set.of();
+  private Set<String> remembered = Set.of();
   private SortedSet<String> found = Collections.emptySortedSet();
   private volatile Set<String> devices = Set.of();
 
@@ -71,14 +73,14 @@ public final class Splits {
   List<String> differing() {
     Set<String> all =
         new TreeSet<>(Maps.filterValues(peers, peer -> !peer.found.isEmpty()).keySet());
-    leftBehind.forEach(device -> all.addAll(host.peersOf(device)));
+    remembered.forEach(device -> all.addAll(host.peersOf(device)));
     return List.copyOf(all);
   }
 
-  /** The devices that have left this node, and of which it may have the only copy of a version. */
-  void setLeftBehind(Set<String> names) {
-    if (!names.equals(leftBehind)) {
-      leftBehind = names;
+  /** The devices that were split once, and are not yet known to be whole again. */
+  void setRemembered(Set<String> names) {
+    if (!names.equals(remembered)) {
+      remembered = names;
       publish();
     }
   }
@@ -105,25 +107,45 @@ public final class Splits {
   /**
    * Whether the peer's confirmed part is known to differ from this node's.
    *
-   * @param entries some that the peer has confirmed, from {@code firstSeq} on. Past hashes are not
-   *     kept, so a longer part can be compared only if these bridge the difference
+   * @param entries some that the peer has confirmed, from {@code firstSeq} on. A longer part is
+   *     compared only if these bridge the difference
    */
   boolean compare(
       String from, @Nullable StreamLog log, Head head, long firstSeq, List<ByteString> entries) {
     if (log == null || !isComparable(log.id())) {
       return false;
     }
-    Peer peer = peer(from);
     // Packets are too many to hash twice, so they are compared once the copy has been taken.
     List<ByteString> bridge = log.id().kind() == StreamKind.STATE ? entries : List.of();
-    if (differs(log, head, firstSeq, bridge) && peer.found.put(log.id(), peer.run) == null) {
+    if (differs(log, head, firstSeq, bridge)) {
+      onFound(from, log.id());
+    }
+    return peer(from).found.containsKey(log.id());
+  }
+
+  void onFound(String from, StreamId id) {
+    Peer peer = peer(from);
+    if (peer.found.put(id, peer.run) == null) {
       LOG.error(
           "{}: {} has confirmed other entries than this node; keeping both. See \"Split histories\" in docs/replication.md",
-          log.id(),
+          id,
           from);
       publish();
     }
-    return peer.found.containsKey(log.id());
+  }
+
+  /** Whether a peer's hash of its first confirmed changes shows it. This reads blocks. */
+  static boolean differsAt(StreamLog log, long seq, long hash) {
+    if (log.id().kind() != StreamKind.STATE || seq <= 0 || seq > log.confirmed().length()) {
+      return false;
+    }
+    try {
+      StreamLog.Past own = log.pastAt(seq);
+      return own.seq() == seq && own.hash() != hash;
+    } catch (BlockStoreException damaged) {
+      LOG.error("{}: cannot read entry {}, to compare it with a peer's", log.id(), seq, damaged);
+      return false;
+    }
   }
 
   /** Whether the head alone shows it. */
@@ -167,7 +189,7 @@ public final class Splits {
   }
 
   private void publish() {
-    found = new TreeSet<>(leftBehind);
+    found = new TreeSet<>(remembered);
     peers.values().forEach(peer -> peer.found.keySet().forEach(id -> found.add(id.device())));
     Set<String> all = new HashSet<>(found);
     peers.values().forEach(peer -> all.addAll(peer.told));

@@ -84,6 +84,38 @@ class SplitTest extends Story {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2", "2, 5", "5, 2"})
+  void norDoRestartsOfAllWhoKnowWhileOneVersionIsAway(int endOnB, int endOnTheOthers) {
+    split(endOnB, endOnTheOthers, true);
+    for (Machine machine : cluster.machines) {
+      Confirmed confirmed = machine.log(STREAM).confirmed;
+      machine.kill();
+      machine.disk.logs.get(STREAM).confirmed = confirmed;
+    }
+    List<Machine> two = List.of(a, c);
+    two.forEach(Machine::start);
+
+    assertThat(time.runUntil(() -> !two.stream().allMatch(this::knows), 10 * SECOND, 1_000))
+        .as("a moment at which it is forgotten")
+        .isFalse();
+    b.start();
+    assertThat(time.runUntil(() -> !two.stream().allMatch(this::knows), 10 * SECOND, 1_000))
+        .as("or one before the copies are compared")
+        .isFalse();
+  }
+
+  @Test
+  void aNodeThatIsDrainedWhileItIsAwayFindsItWithTheLongerVersionToo() {
+    divergeWhileBIsAway(5, 2, true, 5);
+    drainWhileAway(b);
+
+    b.start();
+
+    assertThat(time.runUntil(() -> cluster.machines.stream().allMatch(this::knows), MINUTE, SECOND))
+        .isTrue();
+  }
+
   @Test
   void theDeviceGoesOnRecording() {
     split(2, 2, true);

@@ -36,3 +36,5 @@ The same holds for one that has restarted and heard no peer: `norDoesOneThatHasR
 
 Checked again against the code. A record that a cut-off node shows is the one that was acknowledged, and the reply is marked. Since [W3701](W3701-cut-off-node-hid-a-late-gap.md) its diagnoses of old time are incomplete as well.
 A budget's removal moves the floor, so an answer says `expired`; the only other course is to refuse new packets. Both are now in docs/limits.md, and the two tests stay to show the first.
+
+Hiding old records on any cut-off node was weighed again, and left: the last node's export would then lack every old entry that is still live. [The lease](K21-cut-off-node-serves-the-revoked.md) bounds what is left to a sweep that ends within 5 s of the cut, or 30 s for an admin.

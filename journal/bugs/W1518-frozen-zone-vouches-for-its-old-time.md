@@ -1,4 +1,4 @@
-# W1518: a zone that was frozen for long can vouch for its own old time (no fix is possible)
+# W1518: a zone that was frozen for long can vouch for its own old time
 
 **Found by** a model checking the promises under faults, at 183c517.
 
@@ -18,4 +18,13 @@ What [K5](K5-old-time-after-all-nodes-froze.md) does with the asker's clock appl
 
 For an asker without a clock, the two histories above give the same readings and messages, and P28 requires an answer in the one where the third node has died. So this falls under the manual's assumption that some clock keeps running: here, one that the answering node can hear.
 
-**Test.** Its script in checks/known-bugs is expected to fail.
+That argument was wrong for a third node that runs.
+
+## The fix
+
+The two histories differ in the sockets. A node that ran on has closed its connections and accepts the next. A dead one refuses it, and a paused or cut-off one has closed nothing.
+So a peer that has hung up, with no failed attempt to connect since, stays a witness for up to 3 s of silence. No single fault waits for that.
+
+**Tests.** `ClockFaultTest.aZoneThatWasFrozenForLong*` and `PeerLinksTest.aPeerThatClosesALink*`.
+
+**What is left** is K5: the third node is dead, or silent for over 3 s, just as the two thaw.

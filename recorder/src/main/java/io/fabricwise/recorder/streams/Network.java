@@ -14,4 +14,12 @@ public interface Network {
 
   /** Never blocks. Returns false, and drops the message, if the link's queue is full. */
   boolean send(String peer, Link link, PeerMessage message);
+
+  /**
+   * Whether the peer has closed the link of pings, and no attempt to connect has failed since. It
+   * is then running, and has given this node up for dead.
+   */
+  default boolean hasHungUp(String peer) {
+    return false;
+  }
 }

@@ -58,6 +58,25 @@ class PeerLinksTest {
     }
   }
 
+  @Test
+  void aPeerThatClosesALinkHasHungUpUntilItRefusesTheNext(@TempDir Path directory)
+      throws IOException {
+    ClusterFolder folder = LocalCluster.create(directory, 2);
+    PeerMessage ping = PeerMessage.newBuilder().setPing(Ping.newBuilder().setRun(7)).build();
+
+    try (var links =
+        new PeerLinks(folder.asNode(SELF), SELF, new KnownMap(folder.map(), _ -> {}))) {
+      try (var _ = stalledPeer(folder.asNode(PEER))) {
+        links.send(PEER, Link.PINGS, ping);
+        turnUntil(links, () -> received.contains(ping));
+        assertThat(links.hasHungUp(PEER)).isFalse();
+      }
+
+      turnUntil(links, () -> links.hasHungUp(PEER));
+      turnUntil(links, () -> !links.hasHungUp(PEER));
+    }
+  }
+
   private static void turnUntil(PeerLinks links, BooleanSupplier done) {
     await()
         .pollInSameThread()

@@ -4,6 +4,7 @@ import static io.fabricwise.model.Times.SECOND;
 
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.recorder.streams.Host;
+import io.fabricwise.recorder.streams.Timeouts;
 import io.fabricwise.wire.peer.Pong;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -52,12 +53,21 @@ public final class ClockCheck {
 
   /** The peers whose word counts. A zone or machine may have been frozen as a whole. */
   public List<String> witnesses() {
-    List<String> up = host.peers().stream().filter(peers::isUp).toList();
+    List<String> up = host.peers().stream().filter(this::mayAnswer).toList();
     Optional<String> own = zoneOf(host.name());
     long machine = host.clocks().machine();
     List<String> onOtherMachines =
         preferring(up, peer -> machine == 0 || machines.getOrDefault(peer, 0L) != machine);
     return preferring(onOtherMachines, peer -> !zoneOf(peer).equals(own));
+  }
+
+  /**
+   * After a long freeze, the peers that ran on have closed their connections, and so seem down at
+   * first. A dead one would also refuse the next.
+   */
+  private boolean mayAnswer(String peer) {
+    return peers.isUp(peer)
+        || (host.network().hasHungUp(peer) && peers.silence(peer) < Timeouts.MOST_PATIENCE);
   }
 
   private static List<String> preferring(List<String> peers, Predicate<String> isBetter) {
@@ -99,7 +109,7 @@ public final class ClockCheck {
   }
 
   public void tick() {
-    while (!waiting.isEmpty() && host.peers().stream().noneMatch(peers::isUp)) {
+    while (!waiting.isEmpty() && host.peers().stream().noneMatch(this::mayAnswer)) {
       if (!host.peers().isEmpty() && !host.known().placement().isQuorum(host.name()::equals)) {
         waived.incrementAndGet();
       }

@@ -53,6 +53,7 @@ public final class ClusterClock {
   private final Host host;
   private final Map<String, Reading> readings = new HashMap<>();
   private volatile long confirmedAt = Long.MIN_VALUE;
+  private volatile long unopposedAt = Long.MIN_VALUE;
   private final Map<String, Sample> samples = new HashMap<>();
   private final AtomicLong latest = new AtomicLong();
   private final long reachedBefore;
@@ -90,10 +91,26 @@ public final class ClusterClock {
 
   /**
    * Whether most nodes, asked at or after this monotonic time, had no clock well ahead of {@link
-   * #now}. Safe on any thread.
+   * #now}, and none of the {@linkplain #hearOut closest} had such a cluster time. Safe on any
+   * thread.
    */
   public boolean isConfirmedSince(long time) {
-    return confirmedAt >= time;
+    return Math.min(confirmedAt, unopposedAt) >= time;
+  }
+
+  /**
+   * Notes since when these peers have agreed. A wrong wall clock moves no node's cluster time, so
+   * one that is ahead has run on while the majority was frozen.
+   */
+  public void hearOut(Stream<String> peers) {
+    long most = offset + MOST_BEHIND;
+    unopposedAt =
+        peers
+            .filter(readings::containsKey)
+            .map(readings::get)
+            .mapToLong(each -> each.clusterOffset() <= most ? each.askedAt() : Long.MIN_VALUE)
+            .min()
+            .orElse(host.now());
   }
 
   /**

@@ -14,6 +14,7 @@ import io.fabricwise.wire.FrameReply;
 import io.fabricwise.wire.Refusal;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -174,6 +175,63 @@ class ClockFaultTest extends Story {
     assertThat(takesItsTimeForThePresent(frozen.getFirst())).isFalse();
     time.runFor(SECOND);
     assertThat(takesItsTimeForThePresent(frozen.getFirst())).isTrue();
+  }
+
+  private SimulatedCluster twoInOneZone() {
+    List<ClusterMap.Member> members =
+        IntStream.range(0, 3)
+            .mapToObj(i -> SimulatedCluster.member(i).inZone(i == 1 ? "west" : "east"))
+            .toList();
+    var zoned =
+        new SimulatedCluster(
+            time, ClusterMap.first(members, ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS));
+    zoned.machines.forEach(Machine::start);
+    assertThat(time.runUntil(zoned::isSettled, 20 * SECOND, 10 * MILLISECOND)).isTrue();
+    return zoned;
+  }
+
+  /** W1518. */
+  @Test
+  void aZoneThatWasFrozenForLongWaitsForThePeerThatHungUp() {
+    SimulatedCluster zoned = twoInOneZone();
+    List<Machine> frozen = List.of(zoned.machines.getFirst(), zoned.machines.getLast());
+    Machine third = zoned.machines.get(1);
+    frozen.forEach(Machine::freeze);
+    time.runFor(32 * SECOND);
+    time.wallStep -= 32 * SECOND;
+    third.wallError = 32 * SECOND;
+    frozen.forEach(it -> it.hungUpOnBy = Set.of(third.name));
+    third.pause();
+    frozen.forEach(Machine::resume);
+    time.after(1_500 * MILLISECOND, third::resume);
+
+    assertThat(takesItsTimeForThePresent(frozen.getFirst())).isFalse();
+  }
+
+  @Test
+  void butNotForEver() {
+    SimulatedCluster zoned = twoInOneZone();
+    zoned.machines.getFirst().hungUpOnBy = Set.of(zoned.machines.get(1).name);
+    zoned.machines.get(1).pause();
+
+    assertThat(takesItsTimeForThePresent(zoned.machines.getFirst())).isTrue();
+  }
+
+  /** K6887. */
+  @Test
+  void twoThatWereFrozenPutOffWhatTheThirdsClockHasReached() {
+    List.of(a, b).forEach(Machine::freeze);
+    time.runFor(5 * SECOND);
+    long present = time.now();
+    time.wallStep -= 5 * SECOND;
+    c.wallError = 5 * SECOND;
+    List.of(a, b).forEach(Machine::resume);
+
+    var frame =
+        Batches.frame(List.of(Batches.batch(DEVICE, 1, Batches.record(present, "sound")).build()));
+
+    assertThat(outcome(a.node().append(frame)).getRefusalsList())
+        .noneMatch(refusal -> refusal.getWhy() == Refusal.Why.WHY_INVALID);
   }
 
   /** K5. */

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,33 +88,47 @@ class HoldersTest {
     return new Holders(folder, ClusterApi.to(folder), patience);
   }
 
-  private static List<String> namesFrom(Holders holders) throws IOException, InterruptedException {
+  private static Holders.Replies<String> namesFrom(Holders holders, boolean mayLack)
+      throws IOException, InterruptedException {
     return holders.askAll(
-        "tor", node -> List.of(Json.read(Holders.get(node, "name", Map.of()), String.class)));
+        "tor",
+        Set.of(),
+        node -> List.of(Json.read(Holders.get(node, "name", Map.of()), String.class)),
+        _ -> mayLack);
   }
 
   @Test
   void oneThatIsUpIsAskedAgain() throws Exception {
     refusalsLeft.set(3);
-    Holders holders = holders(Duration.ofMinutes(1));
 
-    assertThat(namesFrom(holders)).containsExactlyInAnyOrderElementsOf(folder.names());
-    assertThat(holders.passedOver()).isEmpty();
+    assertThat(namesFrom(holders(Duration.ofMinutes(1)), false).all())
+        .containsExactlyInAnyOrderElementsOf(folder.names());
   }
 
   @Test
   void andIsNeverPassedOver() {
     assertThatIOException()
-        .isThrownBy(() -> namesFrom(holders(Duration.ofMillis(1))))
+        .isThrownBy(() -> namesFrom(holders(Duration.ofMillis(1)), false))
         .withMessageContaining(BUSY + " does not give its copy");
   }
 
   @Test
-  void oneThatIsCatchingUpIsPassedOverAndNamed() throws Exception {
-    stateOfTheBusyOne = "catching_up";
+  void oneThatIsDownIsAwaitedOnlyIfItMayHaveKeptMore() throws Exception {
+    stateOfTheBusyOne = "down";
     Holders holders = holders(Duration.ofMinutes(1));
 
-    assertThat(namesFrom(holders)).containsExactlyInAnyOrder("recorder-0", "recorder-2");
+    assertThat(namesFrom(holders, false).all()).hasSize(2).doesNotContain(BUSY);
+    refusalsLeft.set(3);
+    assertThat(namesFrom(holders, true).all()).hasSize(3).contains(BUSY);
+    assertThat(holders.passedOver()).isEmpty();
+  }
+
+  @Test
+  void andIsNamedIfItStaysAway() throws Exception {
+    stateOfTheBusyOne = "catching_up";
+    Holders holders = holders(Duration.ofMillis(1));
+
+    assertThat(namesFrom(holders, true).unheard()).containsExactly(BUSY);
     assertThat(holders.passedOver()).containsExactly(BUSY);
   }
 }

@@ -6,8 +6,10 @@
 
 **Cause.** The list of a device's streams came from one replica, which had freed some. And a holder that failed to give a page was passed over in silence.
 
-**Fix.** `Holders` asks every replica, for the list and for any page that begins late. One that fails is asked again for a minute, and is passed over only if the cluster says that it is down or catching up. [L7100](L7100-backup-passes-over-a-restarting-node.md) and [C7101](C7101-backup-fails-during-a-handover.md) mended that rule.
+**Fix.** Where one replica shows that something has been freed or has expired, `Holders` asks all. One that fails is asked again for a minute, and is then named.
+
+**What failed.** The first fix asked everyone always, insisted on any node that was up, and passed over any other at once. That was wrong in three ways: [L7100](L7100-backup-passes-over-a-restarting-node.md), [C7101](C7101-backup-fails-during-a-handover.md) and [C7102](C7102-backup-fails-without-one-node.md).
 
 **Tests.** `BackupTest.itTakesTheStreamsThatOnlyOneReplicaHasKept` and `HoldersTest`.
 
-**Cost.** Three more requests for each device.
+**Cost.** Four more requests for each device that has freed streams.

@@ -13,7 +13,7 @@
 | Other ways | Outcome, on paper |
 |---|---|
 | Always wait | A minute for nothing in every backup of a young cluster with a node down |
-| Exit 3 if it stays away | Every backup of an old cluster with a node down would be called incomplete, though it has all that the cluster can show |
+| Exit 3 even if it is down | Every backup of an old cluster with a node down would be called incomplete, though it has all that the cluster can show |
 
 **Tests.** `BackupTest.itTakesTheStreamsThatOnlyOneReplicaHasKept` and `HoldersTest`.
 

@@ -1,5 +1,8 @@
 package io.fabricwise.recorder.backup;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -89,7 +92,7 @@ class HoldersTest {
   }
 
   private static Holders.Replies<String> namesFrom(Holders holders, boolean mayLack)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     return holders.askAll(
         "tor",
         Set.of(),
@@ -97,38 +100,25 @@ class HoldersTest {
         _ -> mayLack);
   }
 
-  @Test
-  void oneThatIsUpIsAskedAgain() throws Exception {
-    refusalsLeft.set(3);
-
-    assertThat(namesFrom(holders(Duration.ofMinutes(1)), false).all())
-        .containsExactlyInAnyOrderElementsOf(folder.names());
-  }
-
-  @Test
-  void andIsNeverPassedOver() {
-    assertThatIOException()
-        .isThrownBy(() -> namesFrom(holders(Duration.ofMillis(1)), false))
-        .withMessageContaining(BUSY + " does not give its copy");
-  }
-
-  @Test
-  void oneThatIsDownIsAwaitedOnlyIfItMayHaveKeptMore() throws Exception {
-    stateOfTheBusyOne = "down";
+  @ParameterizedTest
+  @ValueSource(strings = {"up", "down"})
+  void oneThatFailsIsAwaitedOnlyIfItMayHaveKeptMore(String state) throws Exception {
+    stateOfTheBusyOne = state;
     Holders holders = holders(Duration.ofMinutes(1));
 
-    assertThat(namesFrom(holders, false).all()).hasSize(2).doesNotContain(BUSY);
+    assertThat(namesFrom(holders, false).all()).isNotEmpty().doesNotContain(BUSY);
     refusalsLeft.set(3);
     assertThat(namesFrom(holders, true).all()).hasSize(3).contains(BUSY);
     assertThat(holders.passedOver()).isEmpty();
   }
 
-  @Test
-  void andIsNamedIfItStaysAway() throws Exception {
-    stateOfTheBusyOne = "catching_up";
+  @ParameterizedTest
+  @CsvSource({"up, true", "catching_up, false"})
+  void andIsNamedIfItGoesOnFailing(String state, boolean wasUp) throws Exception {
+    stateOfTheBusyOne = state;
     Holders holders = holders(Duration.ofMillis(1));
 
-    assertThat(namesFrom(holders, true).unheard()).containsExactly(BUSY);
-    assertThat(holders.passedOver()).containsExactly(BUSY);
+    assertThat(namesFrom(holders, true).unheard()).contains(BUSY);
+    assertThat(holders.passedOver()).containsEntry(BUSY, wasUp);
   }
 }

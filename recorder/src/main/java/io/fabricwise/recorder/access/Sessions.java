@@ -78,9 +78,7 @@ final class Sessions {
     byte[] claims =
         Json.write(
                 new Claims(
-                    issuer.grant().name(),
-                    issuer.serial(),
-                    Comparators.min(now.plus(SESSION_LIFE), issuer.expires())))
+                    issuer.grant().name(), issuer.serial(), endOfSession(now, issuer.expires())))
             .getBytes(StandardCharsets.UTF_8);
     Credential own = Credential.read(node.credential());
     Signature signature = Signature.getInstance(ALGORITHM);
@@ -89,6 +87,15 @@ final class Sessions {
     return Optional.of(
         String.join(
             ".", encode(claims), encode(own.certificate().getEncoded()), encode(signature.sign())));
+  }
+
+  /**
+   * The expiry also {@linkplain SignOuts names} the session, so a later one must end later. Near
+   * the credential's own end, each therefore stops short by a thousandth of what is left.
+   */
+  private static Instant endOfSession(Instant now, Instant credentialEnds) {
+    Duration left = Duration.between(now, credentialEnds);
+    return Comparators.min(now.plus(SESSION_LIFE), credentialEnds.minus(left.dividedBy(1_000)));
   }
 
   /** The reader that a token stands for, whatever its issuer's role; empty once it has ended. */

@@ -65,6 +65,18 @@ class SessionsTest {
   }
 
   @Test
+  void aLaterSessionEndsLaterEvenInItsCredentialsLastHour() throws Exception {
+    Instant end = now.plus(Duration.ofHours(1));
+    String first = node.redeem(ticket(node, Duration.between(now, end))).orElseThrow();
+    now = now.plusMillis(1);
+    String second = node.redeem(ticket(node, Duration.between(now, end))).orElseThrow();
+
+    assertThat(node.holderOf(second).orElseThrow().expires())
+        .isAfter(node.holderOf(first).orElseThrow().expires())
+        .isBetween(end.minusSeconds(4), end);
+  }
+
+  @Test
   void onlyAnUnrevokedNodeOfThisClusterCanSign() throws Exception {
     ClusterFolder foreign = LocalCluster.create(folder.resolve("foreign"), 1);
     assertThat(node.holderOf(token(signingWith(foreign.asNode("recorder-0"))))).isEmpty();

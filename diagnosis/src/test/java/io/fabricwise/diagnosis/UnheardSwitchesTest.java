@@ -264,6 +264,7 @@ class UnheardSwitchesTest {
   @Test
   void aWriterThatHasJustComeBackMayHaveMoreToRestate() {
     restateTheSpinesOldKeysWithoutAGap();
+    fabric.install(SPINE, 0, ANNOUNCED);
 
     assertThat(why(fabric.through(22), 14, 17).missing()).containsExactly(UNHEARD);
     assertThat(why(fabric.through(110), 14, 17).verdict()).isEqualTo(Verdict.NO_FAULT);

@@ -280,22 +280,32 @@ final class ProbeReach {
   /** The first stretch of a span in which the probes had not begun, or stood still. */
   static List<Answer.Unseen> pause(Scope scope, Probes probes, Scope.Span span) {
     long sentThrough = span.since();
+    long resumed = span.until();
     for (TrafficChart.Span each : scope.counts().spans(span.since(), span.until(), 1)) {
-      if (each.sent() == 0) {
-        continue;
+      if (each.sent() > 0 && isPause(sentThrough, Times.of(each.from()))) {
+        resumed = Times.of(each.from());
+        break;
+      } else if (each.sent() > 0) {
+        sentThrough = Times.of(each.to());
       }
-      // At the lowest rate, jitter alone can leave one interval empty.
-      if (Times.of(each.from()) - sentThrough > Counts.INTERVAL_MICROS) {
-        return List.of(
+    }
+    // Counts that are still to come show no pause, and are waited for elsewhere.
+    boolean shown = resumed < span.until() || scope.counts().lacks(sentThrough, resumed).isEmpty();
+    return shown && isPause(sentThrough, resumed)
+        ? List.of(
             new Answer.Unseen(
                 List.of(probes.sender()),
                 "the time from %s to %s, in which no probe was sent"
-                    .formatted(Times.format(sentThrough), Times.format(Times.of(each.from()))),
-                "ask about the time after it"));
-      }
-      sentThrough = Times.of(each.to());
-    }
-    return List.of();
+                    .formatted(Times.format(sentThrough), Times.format(resumed)),
+                resumed < span.until()
+                    ? "ask about the time after it"
+                    : "ask about the time before it"))
+        : List.of();
+  }
+
+  /** At the lowest rate, jitter alone can leave one interval empty. */
+  private static boolean isPause(long from, long to) {
+    return to - from > Counts.INTERVAL_MICROS;
   }
 
   /**

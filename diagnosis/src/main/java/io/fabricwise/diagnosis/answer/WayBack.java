@@ -22,8 +22,10 @@ import io.fabricwise.rules.forwarding.HeaderSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** The replies to a question's packets. They start where those are delivered. */
@@ -33,9 +35,37 @@ final class WayBack {
    *
    * @param since from when packets have gone to their senders
    */
-  record Replies(FlowClass flow, double share, long since) {}
+  record Replies(FlowClass flow, double share, long since) {
+    boolean overlaps(Replies other) {
+      return flow.src().number() == other.flow.src().number()
+          && flow.headers().overlaps(other.flow.headers());
+    }
+  }
+
+  /** A virtual IP may have had any number of servers. */
+  private static final int MOST_MOMENTS = 10;
 
   private WayBack() {}
+
+  /**
+   * The end of a window, and then the last moments before a prefix left or packets were sent to
+   * other servers, latest first.
+   */
+  static List<Long> lastMoments(Scope scope, Scope.Span span) {
+    NavigableSet<Long> moments = new TreeSet<>(List.of(span.until()));
+    for (PathHistory path : scope.paths().paths()) {
+      moments.add(path.flow().to() - 1);
+      List<PathHistory.Phase> phases = path.during(span.since(), span.until());
+      for (int i = 1; i < phases.size(); i++) {
+        if (!phases.get(i).diverted().equals(phases.get(i - 1).diverted())) {
+          moments.add(phases.get(i).from() - 1);
+        }
+      }
+    }
+    return moments.subSet(span.since(), true, span.until(), true).reversed().stream()
+        .limit(MOST_MOMENTS)
+        .toList();
+  }
 
   /** It lacks the replies of any address that packets are rewritten to, and that is in no rack. */
   static Known<List<Replies>> of(Scope scope, List<PathHistory> there, long time) {

@@ -74,12 +74,15 @@ final class CountsReadAlong {
         && read instanceof Read.Traffic wanted
         && wanted.pair().equals(all.read().pair())
         && wanted.since() >= all.read().since()
-        && wanted.until() == all.read().until();
+        && wanted.until() <= all.read().until();
   }
 
   private Result<?> partFor(Read<?> read) {
     Result<Counts.PairRow> all = requireNonNull(held.get(read.device())).result();
     return new Result<>(
-        all.items().stream().filter(row -> row.to() > read.since()).toList(), all.coverage());
+        all.items().stream()
+            .filter(row -> row.to() > read.since() && row.from() <= read.until())
+            .toList(),
+        all.coverage());
   }
 }

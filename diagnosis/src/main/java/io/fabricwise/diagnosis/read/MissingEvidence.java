@@ -28,6 +28,11 @@ public record MissingEvidence(Missing missing, long avoidedBy, boolean forGood) 
     return new MissingEvidence(missing, end, forGood);
   }
 
+  /** Whether it has only to arrive. */
+  public boolean isOnItsWay() {
+    return missing.reason() == Reason.LAGGING || missing.reason() == Reason.IN_FLIGHT;
+  }
+
   public static List<MissingEvidence> expired(List<MissingEvidence> lacks) {
     return lacks.stream().filter(lack -> lack.missing.reason() == Reason.EXPIRED).toList();
   }

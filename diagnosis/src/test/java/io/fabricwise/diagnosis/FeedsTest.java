@@ -57,6 +57,11 @@ class FeedsTest {
   @ValueSource(booleans = {true, false})
   void aRestartIsAGapAndNoOutage(boolean saysWhenItHasRestated) {
     restartTor2(60);
+    // The replies need these.
+    fabric.install("tor-2", 0, ANNOUNCED);
+    for (String peer : List.of("agg-1-0", "agg-1-1")) {
+      fabric.insert("tor-2", Tuple.of("link", Map.of("peer", peer), Map.of()), Source.INVENTORY);
+    }
     if (saysWhenItHasRestated) {
       fabric.add("tor-2", Op.RESTATED, Gaps.RESTATED, null);
     }

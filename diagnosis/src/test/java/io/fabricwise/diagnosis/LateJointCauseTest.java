@@ -19,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One line denies the pair. An older one holds back a permit, as does a spine off the way. */
 class LateJointCauseTest extends CauseCase {
@@ -44,8 +43,10 @@ class LateJointCauseTest extends CauseCase {
                 """
                     .formatted(priority, body));
     app.describe(line("site", "a"));
+    app.describe(line("site", "9"));
     lines.add(app.put(2, line("strict", "agg-0-1")));
     fabric.at(5).add("agg-0-1", Op.DELETE, member(2, SPINE), Source.INVENTORY);
+    fabric.add("agg-1-1", Op.DELETE, member(0, SPINE), Source.INVENTORY);
     atTheSpine.run();
     lines.add(app.put(10, line("block", "a")));
     app.remove(20, line("block", "a"));
@@ -105,8 +106,24 @@ class LateJointCauseTest extends CauseCase {
     assertConfirmed(answer, CauseRelation.SINGLE, lines.getLast());
   }
 
+  /** W5101. */
   @Test
-  @ExpectedToFail(value = "W5102", withExceptions = AssertionError.class)
+  void aLateSpineIsNamedIfThereAreTooManyLookupsToGuess() {
+    String body =
+        "N in range(0, 40), not strict(@\"config\", \"agg-0-1\"), port_down(@\"spine-1-1\", text(N)), site(@\"config\", text(N))";
+
+    assertWaitsForTheSpine(why(600, body, this::fallsBehind));
+  }
+
+  @Test
+  void aLateSpineIsNotNamedIfNoLineCouldLetItsRecordsHelp() {
+    Answer answer = why(400, SPINE_FIRST, this::fallsBehind);
+
+    assertConfirmed(answer, CauseRelation.SINGLE, lines.getLast());
+  }
+
+  /** W5102. */
+  @Test
   void aLateSpineIsNamedIfOnlyItsRecordsLeadToTheOtherLine() {
     assertWaitsForTheSpine(why(600, SPINE_FIRST, this::fallsBehind));
   }

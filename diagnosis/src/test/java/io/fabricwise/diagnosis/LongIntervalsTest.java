@@ -7,6 +7,7 @@ import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.model.RecordId;
+import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
@@ -14,6 +15,7 @@ import io.fabricwise.model.answer.Verdict;
 import io.fabricwise.model.packet.Counts;
 import io.fabricwise.model.packet.Outcome;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +44,33 @@ class LongIntervalsTest {
 
     assertThat(answer.verdict()).isEqualTo(Verdict.NEVER_WORKED);
     assertThat(answer.causes()).map(RootCause::vertex).containsExactly(line);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.context().earlier()).isEmpty();
+  }
+
+  /** C9018. */
+  @Test
+  void anOutageThatEndedEarlyInTheWindowsFirstIntervalIsNoLossOfTheWindow() {
+    TinyFabric fabric = new TinyFabric();
+    Tuple discard = TinyFabric.route("pinned", rack(2), "discard", "");
+    fabric.derive("tor-0", discard, fabric.at(10).addLine(5));
+    fabric.underive("tor-0", discard, fabric.at(15).removeLine(5));
+    fabric.traffic(0, 100, 100);
+    fabric.history.addCounts(
+        "tor-0",
+        List.of(
+            new Counts.PairRow(micros(1), micros(60), PAIR, null, 5_900, null),
+            new Counts.PairRow(micros(1), micros(60), PAIR, Outcome.DISCARD, 500, null)),
+        List.of());
+    fabric.history.addCounts(
+        "tor-2",
+        List.of(new Counts.PairRow(micros(1), micros(60), PAIR, Outcome.DELIVERED, 5_400, null)),
+        List.of());
+    fabric.derive("tor-2", TinyFabric.deny(rack(2), 0), fabric.at(80).addLine(6));
+
+    Question question = Question.of("0", "2").during(instant(40), instant(100));
+    Answer answer = new Diagnoser().why(fabric.through(120), question);
+
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.context().earlier()).isEmpty();
   }

@@ -80,7 +80,7 @@ final class InFlight {
                 past.rulebook().silentDeploys(requireNonNull(past.rulebook().app(app.device())));
             boolean unexplained = causes.isEmpty();
             List<Conformance.Late> open =
-                unexplained ? all : suspects.isEmpty() ? List.of() : neverCame(all);
+                unexplained ? withoutMoves(all) : suspects.isEmpty() ? List.of() : neverCame(all);
             if (trials.matter(
                 reads.filter(all, late -> outlastsAnUnnamedFailure(late, causes)), step)) {
               outstanding.undecided().add(new Missing(app.device(), Reason.IN_FLIGHT));
@@ -137,6 +137,20 @@ final class InFlight {
               return Statements.through(past.at(latest), apps, switches);
             });
     return apps.stream().filter(app -> stated.getOrDefault(app, 0L) == 0).toList();
+  }
+
+  /** An entry that followed the inventory in the end leaves nobody to blame, however late. */
+  private List<Conformance.Late> withoutMoves(List<Conformance.Late> all) {
+    List<Conformance.Late> moves =
+        reads.filter(
+            all,
+            late ->
+                late.seen().unseen() instanceof StateRecord input
+                    && past.triggers(input).getLast().source() instanceof Source.Inventory);
+    List<Conformance.Late> open = new ArrayList<>(all);
+    open.removeAll(moves);
+    open.addAll(neverCame(moves));
+    return open;
   }
 
   private List<Conformance.Late> neverCame(List<Conformance.Late> all) {

@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis.causes;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import io.fabricwise.diagnosis.control.App;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.ControlHistory;
@@ -10,6 +13,7 @@ import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.diagnosis.replay.Counterfactual;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.model.Prefix;
+import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Value;
 import io.fabricwise.rules.lang.Declaration;
@@ -23,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds the late devices that may be all that keeps a failed replay from ending the loss. A rule
@@ -38,6 +43,8 @@ final class UnheardPremises {
   private final ControlHistory past;
   private final Trials trials;
   private final Map<String, Optional<Premise>> premises = new HashMap<>();
+  private final Set<String> found = new TreeSet<>();
+  private int guesses;
 
   /** A base relation, and the text of some rule that reads it. */
   private record Premise(Declaration declaration, StateRecord rule) {}
@@ -47,44 +54,89 @@ final class UnheardPremises {
     this.trials = trials;
   }
 
-  /** Those of the late devices for which one of these replays could have ended the loss. */
-  Set<String> thatCouldSave(List<Trial> failed, Set<String> late) {
-    Set<String> found = new TreeSet<>();
-    int guesses = 0;
+  /**
+   * Those of the late devices for which some undo could have ended the loss. One that there is no
+   * guess left for has not been ruled out, and counts too.
+   *
+   * @param vacant the lookups at which a rule stopped, before it could lead to any candidate
+   */
+  Set<String> thatCouldSave(List<Trial> failed, List<Query> vacant, Set<String> late) {
     for (Trial trial : failed) {
-      for (Query lookup : lookups(trial, late)) {
-        String device = lookup.device();
-        if (device == null || found.contains(device)) {
-          continue;
-        }
-        if (++guesses > MAX_GUESSES) {
-          return found;
-        }
-        if (saves(opposite(device, lookup), trial)) {
-          found.add(device);
-        }
+      for (Query lookup : lookups(trial.world().reliance().queries(), late)) {
+        guess(lookup, () -> saves(opposite(lookup), trial.world(), trial.failingProbes()));
+      }
+    }
+    for (Query lookup : lookups(vacant, late)) {
+      if (!found.contains(lookup.device())) {
+        guessBeyond(lookup);
       }
     }
     return found;
   }
 
+  private void guess(Query lookup, BooleanSupplier saves) {
+    String device = requireNonNull(lookup.device());
+    if (!found.contains(device) && (++guesses > MAX_GUESSES || saves.getAsBoolean())) {
+      found.add(device);
+    }
+  }
+
   /** Sorted, since the order in which rules run depends on which reads had to wait. */
-  private List<Query> lookups(Trial trial, Set<String> late) {
-    return trial.world().reliance().queries().stream()
+  private List<Query> lookups(List<Query> all, Set<String> late) {
+    return all.stream()
         .filter(query -> query.device() != null && late.contains(query.device()))
         .filter(query -> premise(query).isPresent())
+        .distinct()
         .sorted(Comparator.comparing(Query::toString))
         .toList();
   }
 
-  private boolean saves(Change guess, Trial trial) {
-    List<Change> both = new ArrayList<>(trial.world().undone());
+  /**
+   * A late tuple may supply the key of a rule's next premise. A made-up one shows where that is
+   * looked up, and each change that is recorded there then gives a key to guess.
+   */
+  private void guessBeyond(Query lookup) {
+    Counterfactual madeUp = new Counterfactual(past, List.of(opposite(lookup)));
+    var _ = differ(madeUp, trials.root().world(), trials.root().failingProbes());
+    Declaration declaration = premise(lookup).orElseThrow().declaration();
+    List<Query> next =
+        madeUp.reliance().queries().stream().sorted(Comparator.comparing(Query::toString)).toList();
+    for (int column = 1; column < declaration.keyColumns(); column++) {
+      Declaration.Field open = declaration.column(column);
+      for (Query query : lookup.filter().equal(open.name()) == null ? next : List.<Query>of()) {
+        for (int i = 0; i < query.filter().equalities(); i++) {
+          if (query.filter().equalValue(i).equals(anyValue(open))) {
+            guessEachKey(lookup, open.name(), query, i);
+          }
+        }
+      }
+    }
+  }
+
+  /** For the changes that the next premise would meet, whatever one of its fields were. */
+  private void guessEachKey(Query lookup, String field, Query next, int equality) {
+    Query any = new Query(next.device(), next.relation(), next.filter().withoutEquality(equality));
+    for (StateRecord change :
+        past.reads().complete(() -> past.state().versions(any, past.time(), true))) {
+      Value key = change.tuple().find(next.filter().equalField(equality));
+      if (key != null
+          && (change.source() instanceof Source.Line || change.source() instanceof Source.Event)) {
+        Query keyed =
+            new Query(lookup.device(), lookup.relation(), lookup.filter().where(field, key));
+        Counterfactual undone = new Counterfactual(past, List.of(new Change.Edit(List.of(change))));
+        guess(lookup, () -> saves(opposite(keyed), undone, trials.root().failingProbes()));
+      }
+    }
+  }
+
+  /** Whether a guess that alone would not show on the way lets some undos end the loss. */
+  private boolean saves(Change guess, Counterfactual undone, Set<Probe> failing) {
+    List<Change> both = new ArrayList<>(undone.undone());
     both.add(guess);
-    Set<Probe> probes = trial.failingProbes();
-    if (!differ(new Counterfactual(past, both), trial.world(), probes)) {
+    if (!differ(new Counterfactual(past, both), undone, failing)) {
       return false;
     }
-    probes.addAll(trials.root().failingProbes());
+    Set<Probe> probes = Sets.union(failing, trials.root().failingProbes());
     return !differ(new Counterfactual(past, List.of(guess)), trials.root().world(), probes)
         && trials.delivers(both);
   }
@@ -94,7 +146,8 @@ final class UnheardPremises {
   }
 
   /** Takes away what a lookup found, or gives it a tuple if it found none. */
-  private Change opposite(String device, Query lookup) {
+  private Change opposite(Query lookup) {
+    String device = requireNonNull(lookup.device());
     Premise premise = premise(lookup).orElseThrow();
     Map<DeviceKey, Optional<Fact>> tuples = new TreeMap<>();
     past.reads()

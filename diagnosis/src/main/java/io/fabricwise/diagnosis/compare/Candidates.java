@@ -3,6 +3,7 @@ package io.fabricwise.diagnosis.compare;
 import io.fabricwise.diagnosis.compare.TreeComparison.Divergence;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.Conformance;
+import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
@@ -24,6 +25,7 @@ import java.util.stream.Collectors;
  * @param late the keys that had yet to follow their inputs
  * @param missing ancestors that could not be read
  * @param devices all whose state was consulted
+ * @param vacant the lookups of several keys at which a rule stopped, since they found none
  * @param unlocated the relations of premises whose device a rule could not name
  * @param undeclared whether some app on the way declares no rule for what it did
  */
@@ -34,6 +36,7 @@ public record Candidates(
     List<Conformance.Late> late,
     SortedSet<Missing> missing,
     SortedSet<String> devices,
+    List<Query> vacant,
     Set<String> unlocated,
     boolean undeclared) {
 

@@ -6,6 +6,7 @@ import io.fabricwise.diagnosis.compare.TreeComparison.Divergence;
 import io.fabricwise.diagnosis.control.BatchedReads;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.Conformance;
+import io.fabricwise.diagnosis.control.Query;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.answer.Missing;
@@ -154,6 +155,7 @@ final class LeadGraph {
     Set<Conformance.Late> lateKeys = new LinkedHashSet<>();
     NavigableSet<Missing> missing = new TreeSet<>();
     Set<String> devices = new HashSet<>();
+    List<Query> vacant = new ArrayList<>();
     Set<String> unlocated = new HashSet<>();
     boolean undeclared = false;
     for (Node node : breadthFirst(roots)) {
@@ -173,6 +175,7 @@ final class LeadGraph {
       addAll(lateKeys, found.late);
       addAll(missing, found.missing);
       addAll(devices, found.devices);
+      addAll(vacant, found.vacant);
       addAll(unlocated, found.unlocated);
       undeclared |= found.undeclared;
     }
@@ -185,6 +188,7 @@ final class LeadGraph {
         List.copyOf(lateKeys),
         missing,
         new TreeSet<>(devices),
+        vacant,
         unlocated,
         undeclared);
   }

@@ -1,0 +1,46 @@
+package io.fabricwise.diagnosis.laws;
+
+import static io.fabricwise.diagnosis.laws.Recording.instant;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fabricwise.diagnosis.Diagnoser;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Question;
+import io.fabricwise.model.answer.RootCause;
+import io.fabricwise.model.answer.Verdict;
+import io.fabricwise.model.packet.Outcome;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** C7400. Routes follow a rack that moves, a moment later. Then nothing is on its way any more. */
+class MovedRackTest {
+  private static Answer why(Step... steps) {
+    Story story = new Story(2, Map.of("leaf-1", 0.3, "spine-1", 0.1), List.of(), List.of(steps));
+    Question question = Question.of("1", "2").during(instant(1), instant(30));
+    return new Diagnoser().why(new Recording(story, 40).at(40), question);
+  }
+
+  @Test
+  void aFaultThatTheMoveEndedHasItsCause() {
+    Map<String, Object> discard =
+        Map.of("on", "leaf-2", "dst", Story.rack(2), "action", "discard", "via", "");
+
+    Answer answer =
+        why(
+            new Step.Put(10, Tuple.of("pin", Map.of("name", "hole"), discard)),
+            new Step.Move(20, 2, "leaf-3"));
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.causes()).map(RootCause::headline).containsExactly("net.conf:1 was added");
+  }
+
+  @Test
+  void whatIsLostMeanwhileIsNobodysFault() {
+    Answer answer = why(new Step.Move(20, 2, "leaf-3"));
+
+    assertThat(answer.verdict()).isEqualTo(Verdict.UNEXPLAINED);
+    assertThat(answer.loss().symptom()).isEqualTo(Outcome.WRONG_RACK);
+  }
+}

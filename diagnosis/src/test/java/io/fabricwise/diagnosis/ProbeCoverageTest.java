@@ -172,6 +172,71 @@ class ProbeCoverageTest {
         .isEqualTo(complete);
   }
 
+  /** N7059. The rest of an IPv6 datagram is of the protocol 44. */
+  @ParameterizedTest
+  @CsvSource({"17, 44, true", "17, 58, false", "6, 58, true"})
+  void norDoesAFlowForUdpInIpv6(int asked, int alsoPermitted, boolean complete) {
+    Prefix from = Prefix.parse("2001:db8::/64");
+    Prefix to = Prefix.parse("2001:db8:0:2::/64");
+    for (int rack : List.of(0, 2)) {
+      Prefix own = rack == 0 ? from : to;
+      state(
+          "inventory",
+          "rack",
+          Map.of("rack", rack, "prefix", own),
+          Map.of("switch", "tor-" + rack));
+      state("tor-" + rack, "attached", Map.of("prefix", own), Map.of());
+      for (String device : fabric.history.devices()) {
+        if (device.matches("(tor|agg|spine).*")) {
+          String action = device.equals("tor-" + rack) ? "local" : "group";
+          fabric.insert(device, route("main", own, action, "to-" + rack), Source.INVENTORY);
+        }
+      }
+      for (int i = 1; i <= 6; i++) {
+        state(
+            "inventory",
+            "probe",
+            Map.of("rack", rack, "address", own.host(20 * i)),
+            Map.of("device", "probe-" + rack, "port", 7784, "sends", i < 6, "by_addresses", true));
+      }
+    }
+    fabric.insert("tor-0", route("pinned", to, "flows", "0"), Source.INVENTORY);
+    for (int protocol : List.of(6, 17, alsoPermitted, 0)) {
+      Prefix any = Prefix.ANY_V6;
+      state(
+          "tor-0",
+          "flow",
+          Map.of(
+              "table",
+              0,
+              "priority",
+              protocol,
+              "from",
+              "*",
+              "src",
+              any,
+              "dst",
+              any,
+              "port",
+              0,
+              "protocol",
+              protocol,
+              "name",
+              "f"),
+          Map.of(
+              "action",
+              protocol == 0 ? "deny" : "next",
+              "via",
+              protocol == 0 ? "" : "agg-0-0",
+              "to",
+              any));
+    }
+    probe(0, 60, 120, 120);
+
+    assertThat(ask(PAIR.narrowed(null, from, to).forProtocol(asked)).complete())
+        .isEqualTo(complete);
+  }
+
   /** The same records are left if a path loses all, and no probe happens to be hashed to it. */
   @Test
   @ExpectedToFail(value = "No fix is possible: N70", withExceptions = AssertionError.class)

@@ -262,4 +262,17 @@ class QuickEditsTest extends CauseCase {
   private static Explanation explain(History history, RecordId id) {
     return new Diagnoser().explain(history, id.toString());
   }
+
+  /** W7005. */
+  @Test
+  void anEditThatFollowsAnEntryIsNotItsCauseJustBecauseTheyAgree() {
+    write(5, Map.of("action", "permit"));
+    place(5.01, "permit");
+    fabric.derive("tor-2", entry("deny"), fabric.at(30).addLine(20), BY_KEY);
+    RecordId later = write(32, Map.of("action", "deny"));
+
+    Answer answer = why();
+
+    assertThat(answer.causes()).map(RootCause::vertex).isNotEmpty().doesNotContain(later);
+  }
 }

@@ -58,6 +58,8 @@ final class ProbeReach {
   /** The prober takes turns over so many. */
   private static final int SIZES = 3;
 
+  private static final int IPV6_FRAGMENT = 44;
+
   private static final Value TRUE = new Value.Bool(true);
 
   /** A way out of a switch. Packets that share one are alike to all that its tables do not show. */
@@ -233,18 +235,27 @@ final class ProbeReach {
         / SIZES;
   }
 
-  /** To a flow table a fragment has no port, so it goes the way of the ports that no flow names. */
+  /**
+   * To a flow table a fragment has no port, so it goes the way of the ports that no flow names. In
+   * IPv6, all but the first have a protocol of their own too.
+   */
   private static List<Answer.Unseen> lostFragments(FlowClass flow, Trace whole) {
-    if (!(flow.headers().ports() instanceof Ports.One)) {
-      return List.of();
-    }
     Optional<HeaderSpace> datagrams =
         flow.headers()
             .withPorts(Ports.all())
             .within(new Protocols.One(IpProtocol.UDP), Ports.all());
+    List<HeaderSpace> fragments = new ArrayList<>();
+    if (flow.headers().ports() instanceof Ports.One) {
+      datagrams.ifPresent(fragments::add);
+    }
+    if (datagrams.isPresent() && flow.headers().dst().v6()) {
+      HeaderSpace.all(flow.headers().sources(), flow.headers().destinations())
+          .within(new Protocols.One(IPV6_FRAGMENT), Ports.all())
+          .ifPresent(fragments::add);
+    }
     return whole.failing().stream()
         .filter(lost -> lost.headers().ports() instanceof Ports.AllBut)
-        .filter(lost -> datagrams.filter(lost.headers()::overlaps).isPresent())
+        .filter(lost -> fragments.stream().anyMatch(lost.headers()::overlaps))
         .filter(lost -> !lost.headers().overlaps(flow.headers()))
         .filter(
             lost ->
@@ -254,7 +265,7 @@ final class ProbeReach {
             lost ->
                 new Answer.Unseen(
                     List.of(lost.last().device()),
-                    "whether UDP datagrams are fragmented, since its flows for a port do not match fragments, and those are lost",
+                    "whether UDP datagrams are fragmented, since its flows for a port or protocol do not match fragments, and those are lost",
                     "ask with --protocol tcp if only that matters"))
         .distinct()
         .toList();

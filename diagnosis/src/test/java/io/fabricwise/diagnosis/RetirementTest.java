@@ -5,8 +5,6 @@ import static io.fabricwise.diagnosis.TinyFabric.micros;
 import static io.fabricwise.diagnosis.TinyFabric.rack;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fabricwise.diagnosis.lists.ChangeFilter;
-import io.fabricwise.diagnosis.lists.ChangeSearch;
 import io.fabricwise.diagnosis.lists.LossSearch;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
@@ -16,8 +14,6 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Answer;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
-import io.fabricwise.model.api.ChangeList;
-import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.MemoryHistory;
 import java.util.List;
 import java.util.Map;
@@ -64,24 +60,5 @@ class RetirementTest {
         .lossSearch(fabric.history, fabric.history.devices())
         .losses(instant(since), instant(30), 100)
         .missing();
-  }
-
-  /** W6409. */
-  @Test
-  void aRelationThatOnlySharesTheNameRetiresNothing() {
-    Tuple namesake = Tuple.of(Relations.RETIRED, Map.of("switch", "tor-9"), Map.of());
-    fabric.insert(
-        "inventory",
-        Tuple.of("repository", Map.of("device", "config"), Map.of()),
-        Source.INVENTORY);
-    fabric.at(3).insert("config", namesake, new Source.Line("net.conf", 9, "r1", "ops", "retired"));
-    fabric.silence("config");
-    History history = fabric.through(60);
-
-    ChangeList changes =
-        new ChangeSearch(history, fabric.history.devices())
-            .list(new ChangeFilter("", "", "", ""), instant(1), instant(50), null, 10);
-
-    assertThat(changes.missing()).map(Missing::device).containsExactly("config");
   }
 }

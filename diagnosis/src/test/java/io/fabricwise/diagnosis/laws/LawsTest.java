@@ -30,8 +30,10 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,9 @@ import org.junit.jupiter.api.Test;
  */
 class LawsTest {
   private static final RackPair PAIR = new RackPair(1, 2);
+
+  /** Packets in one second. A few may pass for chance. */
+  private static final int SURELY_LOSS = 50;
 
   /** One case of a law: how it is broken, or nothing if it holds. */
   private interface Law extends BiFunction<Trial, Asked, Stream<Optional<String>>> {}
@@ -255,43 +260,51 @@ class LawsTest {
   void countsAreBelieved() {
     assertHolds(
         "counts",
-        (trial, asked) -> {
-          Answer answer = asked.answer();
-          Traffic traffic = trial.recording.traffic;
-          List<Optional<String>> cases = new ArrayList<>();
-          for (int second = (int) Math.ceil(asked.since()); second + 1 <= asked.until(); second++) {
-            int from = second;
-            long lost = traffic.ended(PAIR, from, from + 1, how -> how != Outcome.DELIVERED);
-            if (lost > 50
-                && answer.verdict() == Verdict.NO_FAULT
-                && answer.context().transients().stream().noneMatch(it -> meets(it, from))) {
-              return Stream.of(
-                  Optional.of("no fault, but %s were lost in second %s".formatted(lost, from)));
-            }
-          }
-          cases.add(Optional.empty());
-          Loss loss = answer.loss();
-          if (loss != null && loss.began() != null) {
-            int from = (int) second(loss.began());
-            double end = loss.ended() == null ? asked.until() : second(loss.ended());
-            long lost = traffic.ended(PAIR, from, (int) end + 1, how -> how != Outcome.DELIVERED);
-            cases.add(
-                breach(
-                    lost == 0 && loss.evidence() == Loss.Evidence.OBSERVED,
-                    "all arrived, but %s",
-                    loss));
-            int last = (int) end - 1;
-            if (loss.share() == 1 && loss.ended() == null && loss.grew() == null && last > from) {
-              cases.add(
-                  breach(
-                      traffic.ended(PAIR, last, last + 1, Outcome.DELIVERED::equals) > 0
-                          && trial.story.upTo(end).equals(trial.story.upTo(last - 1)),
-                      "some arrived, but %s",
-                      loss));
-            }
-          }
-          return cases.stream();
-        });
+        (trial, asked) ->
+            asked.answer().loss() == null
+                ? Stream.of(lostDespiteNoFault(trial, asked))
+                : arrivedDespiteALoss(trial, asked));
+  }
+
+  /** In a whole second of the window, or in all the seconds around one that is too short. */
+  private static Optional<String> lostDespiteNoFault(Trial trial, Asked asked) {
+    IntPredicate lossy =
+        second ->
+            trial.recording.traffic.lost(PAIR, second, second + 1) > SURELY_LOSS
+                && asked.answer().context().transients().stream()
+                    .noneMatch(it -> meets(it, second));
+    int first = (int) Math.ceil(asked.since());
+    int last = (int) asked.until() - 1;
+    boolean steady = trial.story.upTo(first - 3).equals(trial.story.upTo(last + 2));
+    return breach(
+        first <= last
+            ? IntStream.rangeClosed(first, last).anyMatch(lossy)
+            : steady && lossy.test(last),
+        "no fault, but packets were lost");
+  }
+
+  private static Stream<Optional<String>> arrivedDespiteALoss(Trial trial, Asked asked) {
+    Loss loss = asked.answer().loss();
+    if (loss.began() == null) {
+      return Stream.empty();
+    }
+    Traffic traffic = trial.recording.traffic;
+    int from = (int) second(loss.began());
+    double end = loss.ended() == null ? asked.until() : second(loss.ended());
+    int last = (int) end - 1;
+    boolean total =
+        isOpen(loss)
+            && loss.share() == 1
+            && trial.story.upTo(end).equals(trial.story.upTo(last - 1));
+    return Stream.of(
+        breach(
+            loss.evidence() == Loss.Evidence.OBSERVED && traffic.lost(PAIR, from, last + 2) == 0,
+            "all arrived, but %s",
+            loss),
+        breach(
+            total && traffic.ended(PAIR, last, last + 1, Outcome.DELIVERED::equals) > 0,
+            "some arrived, but %s",
+            loss));
   }
 
   private static boolean meets(Loss loss, int second) {
@@ -306,13 +319,11 @@ class LawsTest {
         (trial, asked) -> {
           Answer answer = asked.answer();
           Story before = trial.story.upTo(asked.until());
-          boolean alone =
-              answer.confirmed()
-                  && answer.context().earlier().stream()
-                      .noneMatch(it -> isOpen(it) && second(it.began()) <= asked.since())
-                  && asked.since() <= 1
-                  && before.steps().getLast().at() < asked.until() - Story.LONGEST_DELAY;
-          if (!answer.confirmed() || !isOpen(answer.loss()) || !alone) {
+          // An outage from before the window is not the answer's, and the undo would not end it.
+          if (!answer.confirmed()
+              || !isOpen(answer.loss())
+              || asked.since() > 1
+              || before.steps().getLast().at() > asked.until() - Story.LONGEST_DELAY) {
             return Stream.empty();
           }
           Stream<List<RootCause>> cures =

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** C7400. Routes follow a rack that moves, a moment later. Then nothing is on its way any more. */
 class MovedRackTest {
   private static Answer why(Step... steps) {
-    Story story = new Story(2, Map.of("leaf-1", 0.3, "spine-1", 0.1), List.of(), List.of(steps));
+    Story story = new Story(2, Map.of("leaf-1", 0.3, "leaf-3", 0.04), List.of(), List.of(steps));
     Question question = Question.of("1", "2").during(instant(1), instant(30));
     return new Diagnoser().why(new Recording(story, 40).at(40), question);
   }

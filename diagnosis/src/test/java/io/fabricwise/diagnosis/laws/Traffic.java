@@ -189,6 +189,10 @@ final class Traffic {
         .sum();
   }
 
+  long lost(RackPair pair, int from, int to) {
+    return ended(pair, from, to, how -> how != Outcome.DELIVERED);
+  }
+
   private static long count(Multiset<Fate> fates, Predicate<Fate> test) {
     return fates.entrySet().stream()
         .filter(it -> test.test(it.getElement()))

@@ -49,7 +49,12 @@ final class Trial {
       // Most windows end soon after a step, or just before one.
       double step = story.steps().get(random.nextInt(story.steps().size())).at();
       double until = i == 0 ? story.steps().getLast().at() + 8 : step + random.nextDouble(-2, 7);
-      double since = random.nextInt(3) > 0 ? 1 : random.nextDouble(1, until);
+      double since =
+          switch (random.nextInt(6)) {
+            case 0 -> until - random.nextDouble(1.5);
+            case 1, 2 -> random.nextDouble(1, until);
+            default -> 1;
+          };
       Question question = Question.of("1", "2").during(instant(since), instant(until));
       asked.add(new Asked(question, new Diagnoser().why(history, question)));
     }

@@ -85,7 +85,7 @@ final class StatusReport {
     return history.<Object>read(names.stream().map(read).toList());
   }
 
-  private static Status.Device device(
+  static Status.Device device(
       String name,
       Result<Object> retirement,
       Coverage counts,

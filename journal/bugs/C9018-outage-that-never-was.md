@@ -10,3 +10,8 @@ no leak reached back to the interval's start, and its drops were taken for loss 
 **What is left.** A real outage that ended in that untraced part still shows as counted loss of the interval.
 
 **Test.** `LongIntervalsTest`: the starts at seconds 36 and 39 failed, and those at 30 and 34 passed.
+
+## What was left
+
+If the window's first interval has drops and begins before the trace, the tables are now traced again from its beginning. That costs a second trace and read, only where counts were rolled up.
+Test: `LongIntervalsTest.anOutageThatEndedEarlyInTheWindowsFirstIntervalIsNoLossOfTheWindow`.

@@ -18,3 +18,8 @@ wants a complete answer from just such records. After such an app's first upgrad
   At first that also took a plain chain of 200 denies (`WorkLimitsTest`), so the sets that the first search extended no longer count.
 
 **K14 is a limit, and no wrong answer.** `impact` still lists the pairs for which `why` names the change, as docs/traffic.md defines it. It has moved from the README to docs/limits.md, and its test stays.
+
+## K14 is fixed
+
+A complete, empty list said that the drain had lost nothing, while it had doubled the loss. `impact` of such a change is now incomplete, and names the switch as `unrecorded`: no count says which of its drops came only because of the change.
+Listing the pair would charge the drain with all of them. Test: `CauseLimitsTest.aChangeThatSendsMorePacketsToALossIsNotCleared`, which had wanted the pair listed.

@@ -16,3 +16,9 @@
 **What is left.** The share of such a loss counts that switch with its last known tables. An answer stays incomplete if only those tables show a place of loss, where the release said nothing of it.
 
 **Tests.** Three in `WayBackTest`. Two failed before, and the third holds the limit of the rule.
+
+## Reversed
+
+The share from stale tables broke the law that [late data does not matter](../decisions/laws-of-why.md). So did the rest of this fix: the switch that is behind may be losing replies, and then the first line is wrong.
+Such a switch is now always named, and the answer is incomplete until it has caught up. It keeps its causes. A gap before the window's end still leaves a loss that is over complete.
+Test: `WayBackTest.aLaggingSwitchThatOnlyRepliesPassIsNamedBesideALossThatIsOver`.

@@ -35,3 +35,7 @@ It has not been measured in a live run, or on real routers.
 
 **Test.** `LateJointCauseTest.aLateSpineIsNamedIfItsPortMayHaveGoneDown` fails without the fix, and two other cases have a late spine that must not be named.
 The case of a port that may have come up passes without the fix too, so no test needs the guess that takes a tuple away.
+
+## The limit of 32 guesses
+
+A late device for which no guess is left is now named, so the answer is incomplete. Test: `LateJointCauseTest.aLateSpineIsNamedIfThereAreTooManyLookupsToGuess`.

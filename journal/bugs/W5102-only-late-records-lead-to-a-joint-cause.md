@@ -1,4 +1,4 @@
-# W5102: a joint cause is left out if only a late device's records lead to it (open)
+# W5102: a joint cause is left out if only a late device's records lead to it
 
 **Found by** turning round the rule in the test of [W5101](W5101-a-late-device-can-hide-a-joint-cause.md).
 
@@ -9,6 +9,10 @@ Once the spine is heard, the `strict` line is a joint cause.
 
 By reading, that fix also misses a cause that needs two late lookups to change, a particular value in a field that the lookup leaves open, a late app's derived tuple, or more than 32 guesses.
 
-**Why it is open.** The late tuple supplies the key of the next premise, so a made-up one does not find the line. A fix has to join the other premises first, and list the keys that no lookup gives.
+**Fix.** The search notes each lookup of several keys at which a rule stopped. If its device is late, a made-up tuple shows where the next premise is looked up.
+Each line or event that is recorded there gives a key to guess, and the device is named if that guess and that undo together end the loss. No replay is added while no such device is late.
+Naming the device for any such lookup would have been simpler, but would name a spine whose permit the deny outranks.
 
-**Test.** `LateJointCauseTest.aLateSpineIsNamedIfOnlyItsRecordsLeadToTheOtherLine` is expected to fail.
+**Left,** by reading: a cause that needs two late lookups to change, or a late app's derived tuple.
+
+**Test.** `LateJointCauseTest.aLateSpineIsNamedIfOnlyItsRecordsLeadToTheOtherLine`.

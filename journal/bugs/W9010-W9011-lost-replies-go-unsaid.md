@@ -35,3 +35,9 @@ The way back is traced again at each change on it in the window. That CPU time w
 incomplete only at a moment when replies are shown to be lost. A flapping link whose every leak is under 5 s is not added up.
 
 **Tests.** `WayBackTest`, `AnswerWordsTest`, and "lost replies come first" in the page's `faithful.spec.ts`.
+
+## What was left
+
+The way back now takes [the reverse question's losses](../decisions/laws-of-why.md#the-way-back), so brief losses count unless they are transients, and flaps add up.
+Backends and prefixes that went are judged until they did, for the last ten such moments. A gap in the tables of the way back makes "no fault" incomplete. A gap in its counts does not.
+Tests: the three of `WayBackTest` that name W9010.

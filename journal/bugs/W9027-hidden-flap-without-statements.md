@@ -16,3 +16,5 @@ That run now has no wrong answer and 118 incomplete ones. The 8 more are all of 
 **What is left.** A write that was never made may take more than twice as long as those that were. That is so with statements too.
 
 **Tests.** Both seeds in `HardMomentsTest`. See also [the survey](W9041-undo-confirmed-by-another-timing.md#the-survey).
+
+Withholding `confirmed` was [considered again](W9041-undo-confirmed-by-another-timing.md#withholding-confirmed), and not built.

@@ -41,3 +41,8 @@ A shutdown of a failed link stays unconfirmed however old it is.
 | Incomplete, the same ones | 306 | 306 |
 | Not confirmed | 0 | 0 |
 | Right only by another reading | 57 | 32 |
+
+## Withholding `confirmed`
+
+This was considered again, and not built. What is guessed is whether the undo would have ended the loss at that very moment, or whether every member of a set is needed yet. `confirmed` promises that undoing the causes ends the loss, and an undo that is made takes effect after both.
+Withholding it would do so for every answer with a repeated line or a hidden flap, however old. The law that [confirmed means that it works](../decisions/laws-of-why.md) records the undo and sends the packets again, and has found no such case. Its apps all make statements. The assumption stays in the manual.

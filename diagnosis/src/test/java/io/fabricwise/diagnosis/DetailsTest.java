@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How an answer words a loss and its causes. */
 class DetailsTest extends CauseCase {
@@ -64,5 +65,36 @@ class DetailsTest extends CauseCase {
     assertThat(why().causes())
         .map(RootCause::headline)
         .containsExactly("net.conf:11 was already there", "net.conf:12 was added");
+  }
+
+  /** A switch with flow tables drops what they send out of the port that it came in by. */
+  @Test
+  @ExpectedToFail(value = "W7052", withExceptions = AssertionError.class)
+  void packetsThatAreTurnedBackAndDroppedAreNoLoop() {
+    RecordId line = fabric.at(10).addLine(11);
+    Prefix any = Prefix.ANY_V4;
+    Map<String, ?> key =
+        Map.of(
+            "table",
+            0,
+            "priority",
+            1,
+            "from",
+            "*",
+            "src",
+            any,
+            "dst",
+            rack(2),
+            "port",
+            0,
+            "name",
+            "f");
+    for (List<String> way : List.of(List.of("tor-0", "agg-0-0"), List.of("agg-0-0", "tor-0"))) {
+      Map<String, ?> value = Map.of("action", "next", "via", way.getLast(), "to", any);
+      fabric.derive(way.getFirst(), Tuple.of("flow", key, value), line);
+      fabric.derive(way.getFirst(), route("pinned", rack(2), "flows", "0"), line);
+    }
+
+    assertThat(why().loss().symptom()).isNotEqualTo(Outcome.LOOP);
   }
 }

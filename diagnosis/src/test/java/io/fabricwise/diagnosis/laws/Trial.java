@@ -13,6 +13,7 @@ import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.MemoryHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -121,21 +122,24 @@ final class Trial {
   }
 
   private static Optional<String> difference(String path, JsonNode one, JsonNode other) {
-    if (one.equals(other)) {
+    // A short window's share is counted over a few more seconds if it is asked about at once.
+    boolean near =
+        one.isFloatingPointNumber() && Math.abs(one.asDouble() - other.asDouble(-1)) < 0.005;
+    Stream<Optional<String>> inner;
+    if (one.equals(other) || near) {
       return Optional.empty();
     } else if (one.isArray() && one.size() == other.size()) {
-      return IntStream.range(0, one.size())
-          .boxed()
-          .flatMap(i -> difference(path + "/" + i, one.get(i), other.get(i)).stream())
-          .findFirst();
+      inner =
+          IntStream.range(0, one.size())
+              .mapToObj(i -> difference(path + "/" + i, one.get(i), other.path(i)));
+    } else if (one.isObject() && other.isObject()) {
+      inner =
+          Stream.concat(one.propertyStream(), other.propertyStream())
+              .map(Map.Entry::getKey)
+              .map(name -> difference(path + "/" + name, one.path(name), other.path(name)));
+    } else {
+      return Optional.of("%s is %.400s, but %.400s".formatted(path, one, other));
     }
-    return one.propertyStream()
-        .filter(_ -> other.isObject())
-        .flatMap(
-            it ->
-                difference(path + "/" + it.getKey(), it.getValue(), other.path(it.getKey()))
-                    .stream())
-        .findFirst()
-        .or(() -> Optional.of("%s is %.400s, but %.400s".formatted(path, one, other)));
+    return inner.flatMap(Optional::stream).findFirst();
   }
 }

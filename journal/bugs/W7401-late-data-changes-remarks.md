@@ -8,4 +8,6 @@
 
 **Fix.** The first two wait for records that are on their way. The share leaves that second out.
 
-**Test.** The law that late data does not matter, with the seeds 75000461, 75000427 and 75000041. The last is among those that CI runs.
+**Test.** `LateDataTest` has the first two, and the two below. The share has none of its own: two tries at a small history did not show it, and the law is what guards it.
+
+**Two more,** on the next 500 seeds. A loss had another beginning while late counts hid that one of its two faults was idle (75100057). And it had not `grew`, while a switch that its packets had passed for a second was behind (75100197). Both now wait.

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the outputs that were still on their way at the moment, and could change a solution. No
@@ -145,8 +146,10 @@ final class InFlight {
         reads.filter(
             all,
             late ->
-                late.seen().unseen() instanceof StateRecord input
-                    && past.triggers(input).getLast().source() instanceof Source.Inventory);
+                Stream.ofNullable(late.seen().unseen())
+                    .anyMatch(
+                        input ->
+                            past.triggers(input).getLast().source() instanceof Source.Inventory));
     List<Conformance.Late> open = new ArrayList<>(all);
     open.removeAll(moves);
     open.addAll(neverCame(moves));

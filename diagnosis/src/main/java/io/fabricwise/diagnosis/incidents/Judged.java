@@ -27,8 +27,9 @@ record Judged(List<Finding> found, Set<Missing> missing, Inputs inputs, long unt
    * @param shown equal for as long as they show the same
    * @param lastMove when it last came to a drop or left one
    * @param left when it left the drops in question
+   * @param lastCame when it last came to any drop
    */
-  record Inputs(List<?> shown, long lastMove, long left) {}
+  record Inputs(List<?> shown, long lastMove, long left, long lastCame) {}
 
   /** No later change alters a loss that is over. */
   boolean isAlteredBy(long change) {

@@ -8,4 +8,4 @@
 
 **What is left.** A larger fabric's list still goes by the switches' own counts. Summing a million active pairs every 5 s would hold up every page, and calling each such list incomplete would make the word useless. Sums by bucket that the recorders keep as counts arrive would end it.
 
-**Test.** `WideIncidentsTest.lossThatNoSwitchCountsIsListed`.
+**Test.** `WideIncidentsTest.lossThatNoSwitchCountsIsListed`, and `norIsItLeftOutWithOver512Prefixes`, which is expected to fail.

@@ -112,6 +112,31 @@ class HarmlessLossTest extends FilterCase {
         .containsExactly(line);
   }
 
+  /** W9038. */
+  @Test
+  void norAreTheyIfTheLastCameDuringAWiderFault() {
+    RuleApp app = new RuleApp(fabric, FILTERS);
+    app.put(0, permit("https", 443));
+    app.put(0, filter("default", 1, 0, "deny"));
+    Tuple wider = route("pinned", rack(2), "discard", "");
+    put(5, "tor-0", wider);
+    RecordId line = put(10, "tor-0", deny(HOST, 443));
+    fabric.underive("tor-0", wider, fabric.at(30).removeLine(25));
+    drop("tor-2", 0, 5, 0);
+    drop("tor-2", 30, 105, 0);
+
+    assertComplete(why(), CauseRelation.SINGLE, line);
+    MemoryHistory history = fabric.through(110);
+    assertThat(
+            new Diagnoser()
+                .incidents(history, history.devices(), instant(2), instant(100), Budget.UNLIMITED)
+                .incidents())
+        .filteredOn(row -> row.ended() == null)
+        .flatMap(IncidentList.Incident::causes)
+        .map(RootCause::vertex)
+        .containsExactly(line);
+  }
+
   @ParameterizedTest
   @MethodSource("blocksOfAHost")
   void anIdleHostThatWasAlwaysBlockedIsNoFaultOfAPairThatWorks(Tuple block) {

@@ -10,4 +10,6 @@ To call the answer incomplete does so for every fault of such an app after its f
 
 **What was done.** The answer says what it assumed. `HiddenRuleDoubts.firstToRead` lists in `context.untried` the version that was the first to read the line, and the answer is not confirmed. No answer turned incomplete.
 
+**In the lists.** `sim generate --lists --seed 7018` was graded wrong for the same reason. One version omits a route, and then another app's omits it too, with no rule declared. A run in which the second bug does nothing leaves the same state records. The lists' judge now grades that as `twin`, as the judge of `why` does, and only if the records are equal and the same lists are right for the twin.
+
 **Tests.** `CauseLimitsTest.aBugThatShowsOnlyOnNewInputIsNamedWithoutRules` demands the impossible, and is expected to fail. The test after it has the same records, and demands the assumption.

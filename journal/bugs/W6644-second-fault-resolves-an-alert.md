@@ -6,6 +6,8 @@
 
 **Fix.** `IncidentList.alerts` names an alert by the one cause that set it off. It lasts while any open row has that cause. `watch` and the metrics both use it, and rows are as they were. See [every-spell.md](../decisions/every-spell.md).
 
+Prometheus does not tell a node which alerts fire. Once the first cause's own row had left the window, a complete list would still have resolved it. So the metrics also name every cause of an open row, and the rule holds an alert by that.
+
 **Cost.** An alert with several causes that is open during the upgrade changes its id once.
 
-**Test.** `AnnouncerTest.anAlertFollowsOneCauseThroughEverySetOfCauses`.
+**Test.** `AnnouncerTest.anAlertFollowsOneCauseThroughEverySetOfCauses`, `IncidentMetricsTest`, `monitoring/alerts-test.yml`.

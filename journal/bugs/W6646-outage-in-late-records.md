@@ -4,8 +4,8 @@
 
 **Cause.** The sweep laid the late deny over the newer tables, in which no packet came to it.
 
-**Fix.** `Alterations` notices a late change that crosses a newer one of a drop, and the survey is then built again in order.
+**Fix.** `Alterations` notices a late change that crosses a newer one of a drop, and the survey is then built again in order. Where that would take long, the survey is kept, and lists of that time are incomplete.
 
-**Cost.** Reading the whole fabric again. [every-spell.md](../decisions/every-spell.md) has how often.
+**Cost.** Reading a small fabric again, and 15 minutes of incomplete lists in a large one. [every-spell.md](../decisions/every-spell.md) has how often.
 
-**Test.** `WideIncidentsTest.anOutageInLateRecordsIsListed`.
+**Test.** `WideIncidentsTest.anOutageInLateRecordsIsListed`, `aFabricThatIsTooLargeToReadAgainSaysThatItMayLackOne`.

@@ -18,6 +18,8 @@ Each filter was judged by what its own switch spares, so both passed for routine
 | Blocked by any entry | 2 of 366 tests failed. An idle deny of telnet that came during a blackhole became a cause, or displaced it |
 | **Stopped by filters that are routine themselves** | All 546 tests of filters and outages pass, and no pinned answer changes |
 
-A host that has been shut off since the records began is still unused for its racks. So is a host whose last port is shut while a wider fault has the rest.
+A host that has been shut off since the records began is still unused for its racks.
 
-**Tests.** `IncidentListTest`, `InventoryChangesTest`, `HarmlessLossTest.filtersThatTogetherLeaveNothingAreNotHarmless`.
+**A last port that is shut during a wider fault** was fixed last. The filter was judged only at the moment when it came. The host's other ports were then lost to a blackhole, which is not routine, so the deny passed for a shut service for good. After the blackhole's repair, `why` named only that, as over. Now, if the other ports were all lost when the filter came, it also counts that only routine filters stop them at the end.
+
+**Tests.** `IncidentListTest`, `InventoryChangesTest`, `HarmlessLossTest.filtersThatTogetherLeaveNothingAreNotHarmless` and `norAreTheyIfTheLastCameDuringAWiderFault`.

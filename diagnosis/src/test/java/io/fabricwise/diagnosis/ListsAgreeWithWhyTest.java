@@ -107,8 +107,10 @@ class ListsAgreeWithWhyTest {
           .as("at %s, a row for %s at %s, of %s", end, each.pair, each.moment, causes)
           .anyMatch(
               row ->
-                  covers(row, each.moment) && !Collections.disjoint(ids(row.causes()), causes)
-                      || (causes.isEmpty() && row.causes().isEmpty()));
+                  covers(row, each.moment)
+                      && (causes.isEmpty()
+                          ? row.causes().isEmpty()
+                          : !Collections.disjoint(ids(row.causes()), causes)));
       if (each.moment.equals(end)) {
         open.put(causes, each.pair);
       }

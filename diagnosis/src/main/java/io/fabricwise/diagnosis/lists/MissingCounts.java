@@ -6,6 +6,9 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
+import io.fabricwise.diagnosis.loss.Losses;
+import io.fabricwise.diagnosis.loss.Scope;
+import io.fabricwise.diagnosis.read.MissingEvidence;
 import io.fabricwise.diagnosis.read.Silence;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -17,6 +20,7 @@ import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.model.packet.Counts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +79,34 @@ public record MissingCounts(List<Missing> missing, Set<String> counting) {
 
   MissingCounts with(Missing more) {
     return new MissingCounts(Stream.concat(missing.stream(), Stream.of(more)).toList(), counting);
+  }
+
+  /** The same for one pair, whose tables lose nothing while its sources do not count yet. */
+  static List<MissingEvidence> ofPair(Losses losses, long since, long until) {
+    Scope scope = losses.scope();
+    List<MissingEvidence> lacks = losses.lacksFrom(since);
+    List<MissingEvidence> ofCounts = scope.counts().lacks(since, until);
+    if (ofCounts.stream().noneMatch(it -> it.missing().reason() == Reason.GAP)) {
+      return lacks;
+    }
+    long counted =
+        scope
+            .history()
+            .<Counts.PairRow>read(
+                scope.paths().sources().stream()
+                    .map(it -> new Read.Traffic(it, scope.pair(), since, since))
+                    .toList())
+            .stream()
+            .map(it -> beforeCounting(it.coverage()).rangeContaining(since))
+            .mapToLong(idle -> idle == null ? since : idle.upperEndpoint())
+            .min()
+            .orElse(since);
+    if (counted > since && losses.faults().stream().allMatch(it -> it.began() >= counted)) {
+      lacks.removeAll(ofCounts);
+      lacks.addAll(scope.paths().lacks(losses.span().since(), until));
+      lacks.addAll(counted <= until ? scope.counts().lacks(counted, until) : List.of());
+    }
+    return lacks;
   }
 
   /** A device's streams begin together, so its counts open with a gap if it counts only later. */

@@ -26,6 +26,8 @@ Each is one run of the script of C6203, on a machine with five times as many bus
 
 **An alert is named by the cause that set it off.** Rows keep their sets of causes, since they are `why`'s.
 
+**Late records that cross newer changes.** The first fix built the survey again. oncall.yaml at a fiftieth of its size and half its load, with two nodes polled, did that three times in 100 s. That run had a third of a core for each recorder and fell 34 s behind, so it shows what overload does, and not how often a healthy cluster meets it. It listed none of its 30 faults. A new survey goes through the whole window, which at full size takes about as long as that history did, and pages nothing meanwhile. So only a fabric of up to 512 prefixes and 300,000 changes a window is read again. Any other keeps its survey, and is incomplete for that time. Taking the tables back to the late change and forward again would be exact, and was not built.
+
 ## What failed
 
 - Looking at the time before each question starved a list that went on from an earlier request. It is looked at before each pair.

@@ -25,6 +25,7 @@ class Design:
         """Kinds of line that the rules do not know."""
         self.drained = random.choice([None, *SPINES])
         """With one spine left, a single line can cut a rack off."""
+        self.profile = random.choice(["datacenter"] * 4 + ["traditional", ""])
         self.files: Files = {router: self._file(router) for router in ROUTERS}
 
     def asn(self, router: str) -> int:
@@ -37,9 +38,8 @@ class Design:
         return ["UP"] if self.grouped else [self.neighbour(router, it) for it in peers(router)]
 
     def _file(self, router: str) -> list[str]:
-        profile = "datacenter" if self.random.random() < 0.8 else "traditional"
         return [
-            f"frr defaults {profile}",
+            *[f"frr defaults {self.profile}"] * (self.profile != ""),
             f"hostname {router}",
             "bgp route-map delay-timer 1",
             *self._interfaces(router),
@@ -87,7 +87,9 @@ class Design:
         lines = [self.random.choice(origins)] if router in LEAVES else []
         lines += ["distance bgp 30 200 200"] * ("distance" in self.oddities)
         inbound = self.random.choice(["route-map IN in", "route-map IN in", "prefix-list DC in"])
-        settings = ["soft-reconfiguration inbound", inbound, "route-map OUT out"]
+        settings = ["soft-reconfiguration inbound", inbound]
+        if self.profile != "datacenter" or self.random.random() < 0.7:
+            settings.append("route-map OUT out")
         settings += ["maximum-prefix 4"] * ("limit" in self.oddities)
         settings += ["filter-list PATHS in"] * ("path filter" in self.oddities)
         lines += [
@@ -114,6 +116,7 @@ class Design:
             for place, entry in enumerate(entries, 1)
         ]
         lines += [f"ip prefix-list ONE seq 20 permit {subnet(self.random.choice(LEAVES))}"]
+        lines += ["ip prefix-list BOGUS description private"] * (self.random.random() < 0.3)
         lines += ["ip prefix-list BOGUS seq 20 permit 192.168.0.0/16 le 32"]
         lines += ["bgp as-path access-list PATHS seq 5 permit ^6"] * (
             "path filter" in self.oddities

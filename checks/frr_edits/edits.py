@@ -147,7 +147,7 @@ class Editor:
         )
         names, maps = choice(["DC", "DC", "ONE", "BOGUS"]), choice(["IN", "OUT", "RACKS"])
         bounds = choice(["", "", " le 32", " ge 25", " le 24"])
-        distance = choice(["", "", " 10", " 200"])
+        distance = choice(["", "", " 10", " 20", " 200"])
         hop = address(choice(peers(router)), router) if self.design.numbered else "blackhole"
         port = choice(peers(router) + ["hosts"] * (router in LEAVES))
         entry = f"route-map {maps} {action} {seq}"

@@ -49,10 +49,10 @@ class Product:
                 draft.write_text(text)
                 draft.replace(file)
 
-    def check(self, edit: Edit) -> tuple[int, Reply]:
+    def check(self, edit: Edit, context: int) -> tuple[int, Reply]:
         name = f"{edit.router}.conf"
         patch = difflib.unified_diff(
-            edit.before, edit.after, f"a/{name}", f"b/{name}", n=1000, lineterm=""
+            edit.before, edit.after, f"a/{name}", f"b/{name}", n=context, lineterm=""
         )
         return self._ask("\n".join([*patch, ""]), "check", "--diff", "-")
 

@@ -74,7 +74,9 @@ class Trials:
         files = self.design.files
         routers = [self.editor.any_router() for _ in range(count)]
         edits = [self.editor.edit(router, files[router]) for router in routers]
-        for edit, (status, reply) in [(it, self.product.check(it)) for it in edits]:
+        # The manual asks for whole files, but git's own three lines must not mislead either.
+        said = [self.product.check(it, self.editor.random.choice([1000, 1000, 3])) for it in edits]
+        for edit, (status, reply) in zip(edits, said, strict=True):
             self.routers.load(files | {edit.router: edit.after})
             losses = self.routers.settled_losses()
             if status == (0 if losses else 4):

@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.config;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -9,6 +11,7 @@ import io.fabricwise.model.Tuple;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,8 +48,8 @@ record HiddenEdits(Hunk hunk, String file, Dialect dialect) {
         side ->
             Stream.concat(
                     side.stream().filter(stays).filter(isLoose.negate()),
-                    side.stream()
-                        .filter(stays.and(isLoose))
+                    lastOfEachKey(side.stream().filter(isLoose))
+                        .filter(stays)
                         .sorted(Comparator.comparing(Written::words)))
                 .toList();
     List<Written> old = rest.apply(written(hunk.side('-'), before));
@@ -57,6 +60,12 @@ record HiddenEdits(Hunk hunk, String file, Dialect dialect) {
       }
     }
     return old.stream().skip(fresh.size()).findFirst().map(it -> hunk.firstOld() - 1 + it.line());
+  }
+
+  private static Stream<Written> lastOfEachKey(Stream<Written> lines) {
+    Map<Tuple.Key, Written> last = new LinkedHashMap<>();
+    lines.forEach(it -> last.put(requireNonNull(it.said()).key(), it));
+    return last.values().stream();
   }
 
   private List<Written> written(List<String> lines, List<Shown> statements) {

@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.frr;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fabricwise.adapters.config.Outline;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,7 +12,7 @@ import java.util.regex.Pattern;
 
 /**
  * FRR loads a file from the top. It refuses a line about a neighbour or peer-group that a later
- * line makes, and a second {@code router bgp} with another number. The rules know no order.
+ * line makes, a second group for a neighbour, and a second {@code router bgp} with another number. The rules know no order.
  */
 final class LoadOrder {
   private static final Pattern NEIGHBOR =
@@ -32,6 +34,7 @@ final class LoadOrder {
       }
     }
     List<Integer> misplaced = new ArrayList<>();
+    Map<String, String> groups = new HashMap<>();
     String router = "";
     for (Outline.Line line : outline) {
       Matcher names = NEIGHBOR.matcher(line.text());
@@ -40,11 +43,14 @@ final class LoadOrder {
         if (!router.equals(line.text())) {
           misplaced.add(line.number());
         }
-      } else if (names.matches()
-          && Math.max(
-                  madeAt.getOrDefault(names.group(1), 0), madeAt.getOrDefault(names.group(2), 0))
-              > line.number()) {
-        misplaced.add(line.number());
+      } else if (names.matches()) {
+        String group = requireNonNullElse(names.group(2), "");
+        int made = Math.max(madeAt.getOrDefault(names.group(1), 0), madeAt.getOrDefault(group, 0));
+        if (made > line.number()
+            || (!group.isEmpty()
+                && !groups.computeIfAbsent(names.group(1), _ -> group).equals(group))) {
+          misplaced.add(line.number());
+        }
       }
     }
     return misplaced;

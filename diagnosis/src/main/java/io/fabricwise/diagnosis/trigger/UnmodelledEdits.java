@@ -6,6 +6,9 @@ import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Source;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.Suspect;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
@@ -21,7 +24,7 @@ final class UnmodelledEdits {
   /**
    * Those that changed on some switches at about a time, the nearest first. A line may be saved
    * before it is typed, or after. Of an edited line, only the new text is given. One that its
-   * adapter calls idle is left out.
+   * adapter calls idle, or limits to other peers, is left out.
    */
   static List<RootCause> near(
       History history, Ancestry ancestry, Collection<String> switches, long time, long until) {
@@ -38,6 +41,7 @@ final class UnmodelledEdits {
             .stream()
             .flatMap(result -> result.items().stream())
             .filter(copy -> copy.time() > from && copy.tuple().find(Relations.IDLE) == null)
+            .filter(copy -> mayBearOn(copy.tuple(), switches))
             .toList();
     List<StateRecord> lines =
         Origins.of(ancestry, copies).value().stream()
@@ -49,6 +53,11 @@ final class UnmodelledEdits {
         .sorted(Comparator.comparingLong(line -> Math.abs(line.time() - time)))
         .map(line -> Triggers.asCause(line, line))
         .toList();
+  }
+
+  private static boolean mayBearOn(Tuple line, Collection<String> switches) {
+    return line.find(Suspect.PEERS) == null
+        || line.list(Suspect.PEERS).stream().map(Value::toString).anyMatch(switches::contains);
   }
 
   private static boolean replaces(StateRecord added, StateRecord removed) {

@@ -9,6 +9,7 @@ import dataclasses
 import json
 import subprocess
 import sys
+import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,9 +22,8 @@ from .routers import Routers, shell
 from .trials import Outcome, Trials
 
 
-def run_inside(seed: int, edits: int, undos: int) -> None:
+def run_inside(folder: Path, seed: int, edits: int, undos: int) -> None:
     """Prints each outcome as JSON. All that it makes ends with its namespaces."""
-    folder = Path("/var/tmp")
     shell(f"mkdir -p /run/netns; mount -t tmpfs none /run/netns; mount -t tmpfs none {folder}")
     design = Design(Random(seed))
     routers, product = Routers(folder), Product(folder, design.files)
@@ -40,9 +40,11 @@ def run_inside(seed: int, edits: int, undos: int) -> None:
 def run(seed: int, options: argparse.Namespace) -> tuple[list[Outcome], bool]:
     """The seed's outcomes, and whether it ran to its end."""
     command = ["unshare", "--mount-proc", "--net", "--pid", "--fork", "--kill-child"]
-    command += [sys.executable, "-m", "checks.frr_edits", "--inside", f"--seed={seed}"]
+    command += [sys.executable, "-m", "checks.frr_edits", f"--seed={seed}"]
     command += [f"--edits={options.edits}", f"--undos={options.undos}"]
-    done = subprocess.run(command, cwd=CHECKOUT, stdout=subprocess.PIPE, text=True)
+    with tempfile.TemporaryDirectory() as folder:
+        command.append(f"--inside={folder}")
+        done = subprocess.run(command, cwd=CHECKOUT, stdout=subprocess.PIPE, text=True)
     if options.keep:
         (options.keep / f"{seed}.jsonl").write_text(done.stdout)
     outcomes = [Outcome(**json.loads(line)) for line in done.stdout.splitlines()]
@@ -73,10 +75,10 @@ def main() -> int:
     parser.add_argument("--undos", type=int, default=2, help="outages that a seed gives to why")
     parser.add_argument("--jobs", type=int, default=1, help="seeds at once")
     parser.add_argument("--keep", type=Path, help="a folder for the replies")
-    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.inside:
-        run_inside(options.seed, options.edits, options.undos)
+        run_inside(options.inside, options.seed, options.edits, options.undos)
         return 0
     shell(f"{LAUNCHER} --version")  # So that no seed's time goes to the build.
     seeds = range(options.seed, options.seed + options.count)
@@ -86,7 +88,10 @@ def main() -> int:
     summarise(outcomes)
     if broken := [seed for seed, (_, ended) in zip(seeds, results, strict=True) if not ended]:
         print(f"These seeds did not run to their end: {broken}")
-    return 1 if any(it.wrong for it in outcomes) else 2 if broken else 0
+    known = [it.verdict for it in outcomes if it.trial == "check" and it.known]
+    if is_useless := 2 * (known.count("exit 0") + known.count("exit 4")) < len(known):
+        print("check decided fewer than half of the edits whose lines the rules know.")
+    return 1 if is_useless or any(it.wrong for it in outcomes) else 2 if broken else 0
 
 
 if __name__ == "__main__":

@@ -44,7 +44,9 @@ def wait_for(what: str, test: Callable[[], object], seconds: float = 90) -> None
 def spawn(space: str, log: Path, *words: object) -> subprocess.Popen[bytes]:
     with log.open("a") as out:
         command = ["ip", "netns", "exec", space, *map(str, words)]
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
+        return subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, start_new_session=True
+        )
 
 
 def _socket_in(space: str, host: str) -> socket.socket:

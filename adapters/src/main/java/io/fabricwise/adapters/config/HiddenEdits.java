@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,10 @@ record HiddenEdits(Hunk hunk, String file, Dialect dialect) {
   private List<Written> written(List<String> lines, List<Shown> statements) {
     Map<Integer, Tuple> said = new HashMap<>();
     statements.forEach(it -> said.put(it.line() - 1, it.tuple()));
-    return Outline.of(lines).stream()
-        .map(Outline.Line::number)
+    List<Outline.Line> outline = Outline.of(lines);
+    return IntStream.range(0, outline.size())
+        .filter(at -> !isSpokenFor(outline.subList(at, outline.size()), said))
+        .mapToObj(at -> outline.get(at).number())
         .filter(number -> said.containsKey(number) || !closes(lines.get(number - 1)))
         .map(
             number ->
@@ -81,6 +84,16 @@ record HiddenEdits(Hunk hunk, String file, Dialect dialect) {
                     SPACE.trimAndCollapseFrom(lines.get(number - 1), ' '),
                     said.get(number)))
         .toList();
+  }
+
+  /** Whether the first of some lines only names a section, whose statements all have that name. */
+  private boolean isSpokenFor(List<Outline.Line> lines, Map<Integer, Tuple> said) {
+    return dialect.onlyNamesASection(lines.getFirst().text())
+        && lines.stream()
+            .skip(1)
+            .takeWhile(line -> !closes(line.text()) && !dialect.mayOpenASection(line.text()))
+            .map(line -> said.get(line.number()))
+            .allMatch(it -> it != null && !it.relation().equals(Outline.RELATION));
   }
 
   /**

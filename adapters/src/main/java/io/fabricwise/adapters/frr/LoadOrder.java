@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 
 /**
  * FRR loads a file from the top. It refuses a line about a neighbour or peer-group that a later
- * line makes, a second group for a neighbour, and a second {@code router bgp} with another number. The rules know no order.
+ * line makes, a second group for a neighbour, and a second {@code router bgp} with another number.
+ * The rules know no order.
  */
 final class LoadOrder {
   private static final Pattern NEIGHBOR =

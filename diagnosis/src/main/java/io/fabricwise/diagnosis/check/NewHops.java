@@ -1,7 +1,7 @@
 package io.fabricwise.diagnosis.check;
 
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
 import io.fabricwise.diagnosis.fabric.FabricView;
 import io.fabricwise.diagnosis.fabric.Racks;
 import io.fabricwise.diagnosis.read.SwitchChange;
@@ -19,15 +19,15 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A switch that a change makes a next hop gets packets that it has not been seen to pass. Its tables
- * do not show what a firewall or an unknown line would do to them.
+ * A switch that a change makes a next hop gets packets that it has not been seen to pass. Its
+ * tables do not show what a firewall or an unknown line would do to them.
  */
 final class NewHops {
   private NewHops() {}
 
   static List<Unknown> unknownOn(
       FabricView view, long time, Racks racks, List<SwitchChange> changes) {
-    SetMultimap<String, Prefix> sent = TreeMultimap.create();
+    SetMultimap<String, Prefix> sent = LinkedHashMultimap.create();
     for (SwitchChange change : changes) {
       Tuple entry = change.entry().tuple();
       boolean isMember = entry.relation().equals(Relations.MEMBER);
@@ -40,12 +40,10 @@ final class NewHops {
     }
     return sent.keySet().stream()
         .flatMap(
-            next -> {
-              Set<Prefix> dsts = sent.get(next);
-              return unmodelled(view, time, next)
-                  .filter(entry -> mayStop(entry, dsts, racks))
-                  .map(entry -> new Unknown(next, String.valueOf(entry.find("text"))));
-            })
+            next ->
+                unmodelled(view, time, next)
+                    .filter(entry -> mayStop(entry, sent.get(next), racks))
+                    .map(entry -> new Unknown(next, String.valueOf(entry.find("text")))))
         .toList();
   }
 
@@ -54,14 +52,18 @@ final class NewHops {
     Stream<String> listers =
         held(view, time, device, Relations.UNSEEN)
             .map(part -> Objects.toString(part.find(Relations.LISTED_ON), ""))
-            .filter(view.coverage()::containsKey);
+            .filter(name -> view.coverage().containsKey(name));
     return Stream.concat(Stream.of(device), listers)
         .distinct()
         .flatMap(each -> held(view, time, each, Relations.UNMODELLED));
   }
 
   private static Stream<Tuple> held(FabricView view, long time, String device, String relation) {
-    return view.history().read(Read.Select.at(device, relation, KeyFilter.ALL, time)).items().stream()
+    return view
+        .history()
+        .read(Read.Select.at(device, relation, KeyFilter.ALL, time))
+        .items()
+        .stream()
         .filter(record -> record.op().adds())
         .map(StateRecord::tuple);
   }

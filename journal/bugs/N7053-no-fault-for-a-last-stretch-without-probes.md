@@ -8,6 +8,6 @@
 
 **Fix.** It also looks at the window's end, where the counts are known.
 
-**Test.** `BlindSpotsTest.norForTheEndOfAWindowThatLiesInSuchATime`.
+**Tests.** `BlindSpotsTest.norForTheEndOfAWindowThatLiesInSuchATime` and `probesSayNothingOfAPauseInWhichTheWindowEnds`.
 
 **Cost.** None.

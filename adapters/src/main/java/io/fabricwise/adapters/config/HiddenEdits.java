@@ -1,5 +1,7 @@
 package io.fabricwise.adapters.config;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -9,12 +11,14 @@ import io.fabricwise.model.Tuple;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +49,8 @@ record HiddenEdits(Hunk hunk, String file, Dialect dialect) {
         side ->
             Stream.concat(
                     side.stream().filter(stays).filter(isLoose.negate()),
-                    side.stream()
-                        .filter(stays.and(isLoose))
+                    lastOfEachKey(side.stream().filter(isLoose))
+                        .filter(stays)
                         .sorted(Comparator.comparing(Written::words)))
                 .toList();
     List<Written> old = rest.apply(written(hunk.side('-'), before));
@@ -59,11 +63,19 @@ record HiddenEdits(Hunk hunk, String file, Dialect dialect) {
     return old.stream().skip(fresh.size()).findFirst().map(it -> hunk.firstOld() - 1 + it.line());
   }
 
+  private static Stream<Written> lastOfEachKey(Stream<Written> lines) {
+    Map<Tuple.Key, Written> last = new LinkedHashMap<>();
+    lines.forEach(it -> last.put(requireNonNull(it.said()).key(), it));
+    return last.values().stream();
+  }
+
   private List<Written> written(List<String> lines, List<Shown> statements) {
     Map<Integer, Tuple> said = new HashMap<>();
     statements.forEach(it -> said.put(it.line() - 1, it.tuple()));
-    return Outline.of(lines).stream()
-        .map(Outline.Line::number)
+    List<Outline.Line> outline = Outline.of(lines);
+    return IntStream.range(0, outline.size())
+        .filter(at -> !isSpokenFor(outline.subList(at, outline.size()), said))
+        .mapToObj(at -> outline.get(at).number())
         .filter(number -> said.containsKey(number) || !closes(lines.get(number - 1)))
         .map(
             number ->
@@ -72,6 +84,16 @@ record HiddenEdits(Hunk hunk, String file, Dialect dialect) {
                     SPACE.trimAndCollapseFrom(lines.get(number - 1), ' '),
                     said.get(number)))
         .toList();
+  }
+
+  /** Whether the first of some lines only names a section, whose statements all have that name. */
+  private boolean isSpokenFor(List<Outline.Line> lines, Map<Integer, Tuple> said) {
+    return dialect.onlyNamesASection(lines.getFirst().text())
+        && lines.stream()
+            .skip(1)
+            .takeWhile(line -> !closes(line.text()) && !dialect.mayOpenASection(line.text()))
+            .map(line -> said.get(line.number()))
+            .allMatch(it -> it != null && !it.relation().equals(Outline.RELATION));
   }
 
   /**

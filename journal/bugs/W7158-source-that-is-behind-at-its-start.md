@@ -6,6 +6,10 @@
 
 **Cause.** Since [W6453](W6453-device-without-counts-invented-a-loss.md), a device without `countFrom` reads as one that never counts until its first count.
 
-**Open.** `countFrom` at the start avoids it. The fix that is left to try is to take a `countsWatermark` as that declaration for all of its agent's devices. The simulator's apps would then have counts streams again, so its tests must be run.
+**Fix.** A `countsWatermark` says that all of its agent's devices count, as in 0.2.0. They do so from when their opening has ended, so that the wait for it is still a gap.
 
-**Test.** `HandedOverTest.aDeviceWhoseWatermarkIsBehindBeforeItsFirstCountIsLagging`, which is expected to fail.
+**Not chosen.** Holding the marks of changes at the watermark until a first count would make every controller on that agent lag. A gap for a late first count would mend only the second answer.
+
+**Cost.** A switch that does not count needs an agent without a watermark, or W6453 shows. A probe's wait to open is now a gap.
+
+**Test.** `HandedOverTest.aDeviceWhoseWatermarkIsBehindBeforeItsFirstCountIsLagging`.

@@ -85,7 +85,8 @@ public final class AgentOptions {
 
   /**
    * For a data plane that may fall behind the clock: gives the earliest sending time that it may
-   * still count or record. The counts and packet marks wait for it. It is read from any thread.
+   * still count or record. The counts and packet marks wait for it. It is read from any thread. All
+   * of the agent's devices then count from their opening.
    *
    * <p>Counts that come late then still count. It is off because only the caller knows how far
    * behind it is. Turn it on if packets are counted from a queue. The gain was not measured. See

@@ -22,3 +22,17 @@ A record must still be shown by every node, and no later reply makes up for a de
 **Not chosen.** To ask again after any reply. A node that denied a record for a second would pass.
 
 **Tests.** `PromisesTest`, with a server that gives these replies in turn. No read that denies an acknowledged record was found.
+
+## An attempt to repeat it
+
+Three real nodes ran for four minutes on five overloaded cores. One after another was paused for 0.1 to 6 s, and one was restarted. Eight writers recorded 1,755 changes. After each acknowledgement all three nodes were asked at once, by `explain` or `status`.
+
+| Reply | Count |
+|---|--:|
+| It showed the record | 4,556 |
+| The request failed | 708 |
+| An incomplete `status` lacked the device | 1 |
+| A count was short, through an older mark | 0 |
+| **It denied the record, or showed other content** | **0** |
+
+So a failed request, which the checker then took for a violation, is easy to come by, and the short count that seemed likeliest did not occur. The attempt had JSON writers and a small load, where the first run had agents and half of oncall.yaml. It found no loss, and cannot prove that there was none.

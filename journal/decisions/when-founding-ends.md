@@ -6,7 +6,7 @@
 |---|---|
 | Each founder has saved its keeper's id | **It passed the first script, and was wrong.** That script waited for the keeper's folder. Without that wait, four of five runs chose no leader: the returning keeper's log was empty, and Ratis seems to ignore such a vote |
 | Each has caught up, and each keeper follows a leader and has applied an entry | Four of four passed. `cluster up` took 11 to 12 s against 6, on a busy machine |
-| **The same, with a first election after at most 0.15 s** | TIMES |
+| **The same, with a first election after at most 0.15 s** | Three of three passed. On an overloaded machine `cluster up` took 18.3, 18.6 and 16.0 s, against 15.0, 16.0 and 16.7 for 7e1790c, run alternately. It was not timed on an idle one |
 
 The short timeout is only for a founder with no keeper's folder. Those that start earlier ask in vain, and fall back on the usual 1.5 to 3 s. The last to start finds the others running.
 

@@ -29,14 +29,12 @@ final class Traffic {
   /** What became of packets at a switch. With no outcome, they were sent or received there. */
   private record Fate(RackPair pair, String device, Outcome outcome, boolean sent) {}
 
-  private final Story story;
   private final Map<String, Map<Tuple.Key, Tuple>> tables = new HashMap<>();
   private final Map<List<Object>, Double> vanishing = new HashMap<>();
   private final List<Multiset<Fate>> seconds = new ArrayList<>();
   private Multiset<Fate> burst = HashMultiset.create();
 
   Traffic(Story story, Map<String, List<StateRecord>> records, int length) {
-    this.story = story;
     List<StateRecord> changes =
         new ArrayList<>(
             records.values().stream()
@@ -213,7 +211,8 @@ final class Traffic {
         int packets = fates.count(fate);
         if (!fate.device().equals(device) || fate.outcome() == Outcome.SILENT) {
           continue;
-        } else if (fate.sent() || fate.outcome() != null) {
+        }
+        if (fate.sent() || fate.outcome() != null) {
           pairs.add(new Counts.PairRow(from, to, pair, fate.outcome(), packets, null));
         } else {
           int handled = packets - fates.count(new Fate(pair, device, Outcome.SILENT, false));

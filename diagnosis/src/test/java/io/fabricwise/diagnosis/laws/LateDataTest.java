@@ -81,4 +81,32 @@ class LateDataTest {
         .map(Missing::device)
         .containsExactly("spine-1");
   }
+
+  @Test
+  void aSilentLossWaitsForTheCountsOfASwitchThatOnceDroppedSome() {
+    Recording all =
+        record(new Step.Vanish(8, "leaf-2", 2, 1), new Step.Link(18, "leaf-2", "spine-2", true));
+    History late =
+        all.at(
+            50, (device, kind) -> device.equals("spine-2") && kind == StreamKind.COUNTS ? 15 : 50);
+
+    assertThat(why(late, 1).missing()).map(Missing::device).containsExactly("spine-2");
+  }
+
+  @Test
+  void theTrafficHasWhatWasDeliveredInTheFirstSecondBeforeTheWindowBegan() {
+    Recording all = record(block(10.5, 2));
+
+    assertThat(why(all.at(50), 10.9).context().traffic().delivered()).isPositive();
+  }
+
+  @Test
+  void aShortWindowsShareDoesNotDependOnWhenItIsAskedAbout() {
+    Tuple host = Tuple.of("block", Map.of("name", "b"), Map.of("dst", Story.rack(2).host(5)));
+    Recording all = record(new Step.Put(10, host));
+    Question question = Question.of("1", "2").during(instant(31.2), instant(31.9));
+
+    assertThat(new Diagnoser().why(all.at(32.5), question).loss())
+        .isEqualTo(new Diagnoser().why(all.at(50), question).loss());
+  }
 }

@@ -4,6 +4,7 @@ import static io.fabricwise.diagnosis.laws.Recording.second;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
+import com.google.errorprone.annotations.FormatMethod;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.diagnosis.index.ForwardingIndex;
 import io.fabricwise.diagnosis.laws.Trial.Asked;
@@ -207,6 +208,7 @@ class LawsTest {
     return breach(!Objects.equals(one, other), "%s, but %s", one, other);
   }
 
+  @FormatMethod
   private static Optional<String> breach(boolean broken, String how, Object... details) {
     return broken ? Optional.of(how.formatted(details)) : Optional.empty();
   }

@@ -6,6 +6,6 @@
 
 **Cause.** The symptom went by the tables' weights, in which a named port weighs as much as all others.
 
-**Fix.** A loss that is observed weighs its symptoms by their counted shares. While counts are late, an open fault still has the tables' symptom, and says that it is `predicted`.
+**Fix.** A loss that is observed weighs its symptoms by their counted shares. At first an open fault kept the tables' symptom while counts were late, and [the law of late data](../decisions/laws-of-why.md) caught that. A loss with several symptoms now waits for them.
 
 **Test.** `DetailsTest.countsSayHowMostPacketsDie`.

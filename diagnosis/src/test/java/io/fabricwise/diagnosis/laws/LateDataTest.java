@@ -109,4 +109,32 @@ class LateDataTest {
     assertThat(new Diagnoser().why(all.at(32.5), question).loss())
         .isEqualTo(new Diagnoser().why(all.at(50), question).loss());
   }
+
+  @Test
+  void aLossWithTwoSymptomsWaitsForTheCountsThatSayWhichIsCommoner() {
+    Step.Put deny =
+        new Step.Put(
+            12,
+            Tuple.of(
+                "filter",
+                Map.of("name", "f"),
+                Map.of(
+                    "on",
+                    "spine-1",
+                    "dst",
+                    Story.rack(2),
+                    "port",
+                    443,
+                    "priority",
+                    9,
+                    "action",
+                    "deny")));
+    History late =
+        record(discard(10, Story.rack(2)), deny)
+            .at(
+                50,
+                (device, kind) -> device.equals("leaf-1") && kind == StreamKind.COUNTS ? 30 : 50);
+
+    assertThat(why(late, 1).missing()).map(Missing::device).containsExactly("leaf-1");
+  }
 }

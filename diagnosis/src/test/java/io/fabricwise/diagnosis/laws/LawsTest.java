@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What must hold of {@code why} on any history, with no oracle to say what the answer is. {@code
@@ -128,14 +129,22 @@ class LawsTest {
 
   @Test
   void lateDataDoesNotMatter() {
-    assertHolds(
-        "late data",
-        (trial, asked) ->
-            new SplittableRandom(trial.seed ^ Double.doubleToLongBits(asked.until()))
-                .splits(4)
-                .flatMap(
-                    random ->
-                        earlyAgainstWhole(trial, asked, partOf(trial, asked.until(), random))));
+    assertHolds("late data", LawsTest::withLateData);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W7402", withExceptions = AssertionError.class)
+  void norDoesItToTheEarlierLossesOfTheseSeeds() {
+    assertThat(
+            Stream.of(new Trial(75_600_064), new Trial(75_700_373))
+                .flatMap(trial -> breaches(trial, LawsTest::withLateData, new AtomicInteger())))
+        .isEmpty();
+  }
+
+  private static Stream<Optional<String>> withLateData(Trial trial, Asked asked) {
+    return new SplittableRandom(trial.seed ^ Double.doubleToLongBits(asked.until()))
+        .splits(4)
+        .flatMap(random -> earlyAgainstWhole(trial, asked, partOf(trial, asked.until(), random)));
   }
 
   private static Stream<Optional<String>> earlyAgainstWhole(

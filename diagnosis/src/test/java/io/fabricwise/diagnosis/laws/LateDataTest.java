@@ -137,4 +137,13 @@ class LateDataTest {
 
     assertThat(why(late, 1).missing()).map(Missing::device).containsExactly("leaf-1");
   }
+
+  @Test
+  void theWayBackIsNotSaidToBeMendedByALossThatBeginsInTheLastSecond() {
+    Recording all =
+        record(new Step.Vanish(13.3, "leaf-1", 1, 0.5), new Step.Vanish(16.5, "leaf-2", 1, 0.5));
+    Question question = Question.of("1", "2").during(instant(1), instant(16.9));
+
+    assertThat(new Diagnoser().why(all.at(50), question).context().wayBack()).isNotNull();
+  }
 }

@@ -11,3 +11,11 @@
 **Test.** `LateDataTest` has the first two, and the two below. The share has none of its own: two tries at a small history did not show it, and the law is what guards it.
 
 **Two more,** on the next 500 seeds. A loss had another beginning while late counts hid that one of its two faults was idle (75100057). And it had not `grew`, while a switch that its packets had passed for a second was behind (75100197). Both now wait.
+
+**Five more,** on later seeds, each with its case in `LateDataTest`:
+
+- A silent loss had no beginning while the counts of a switch that had once dropped some packets were late. It waits for them.
+- `traffic` left out what was delivered in the window's first second, just before a fault. The switches are now chosen by that whole second.
+- A short window's share was 0.03 at once and 0.08 later, since more seconds were read of a recent one. The same are now read at any time.
+- With late counts, a loss of two symptoms had the tables' one. It waits for them.
+- The way back called a silent loss over when another began in the window's last second. The window now ends before that second, as the reverse question's does.

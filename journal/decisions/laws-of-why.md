@@ -26,7 +26,21 @@ They have no restarts, gaps, sweeps, dead switches, probes or recorded packets, 
 | Counts are believed | Lost packets are never "no fault". An observed loss lost some, and a total one delivered none | If counted loss is dropped: 23 of 338 |
 | Confirmed means that it works | Each joint cause, or all the others together, is undone in a longer history, and its packets are sent again | If every relation is `joint`: 23 of 60 |
 
-CI runs 60 seeds. RESULTS
+CI runs 60 seeds. Three runs of 500 unused seeds each found breaches, which were mended. This is the fourth run, of 2,000 more: 500 each from 75600000, 75700000, 75800000 and 76000000.
+
+| Law | Cases | Broken | Of those, after the last fixes |
+|---|--:|--:|--:|
+| The future | 3,386 | 0 | 0 |
+| Late data | 20,668 | 15 | 6 |
+| Shortcuts | 15,726 | 0 | 0 |
+| The way back | 6,900 | 2 | 0 |
+| Counts | 11,997 | 0 | 0 |
+| Confirmed | 1,419 | 0 | 0 |
+
+7,863 of the 8,000 answers from all the data were complete, which is 98.3%. The last column is of those seeds alone, run again.
+**So the law of late data does not yet hold:** see [W7402](../bugs/W7402-late-counts-still-change-remarks.md).
+
+Of `sim generate`, the first 40 incidents of `checks/seeds` have the same 78 incomplete answers as before. 40 unused seeds from 75900000 have 63 incomplete answers of 1,600. Neither has a wrong one. There was no time for the other 200, or for the random filters.
 
 ### What the law of late data excuses
 
@@ -35,14 +49,14 @@ Waiting would make the commonest question of an incident incomplete just when it
 
 - It may say that it does not know: `traffic` or a rewrite's `line` is null, or the evidence is `predicted`.
 - While an open fault's counts are late, its shares and any silent loss beside it go by those that have arrived.
-- Shares may differ by 0.005. A window of under 4 s is counted over a few more seconds if it is asked about at once.
+- Shares may differ by 0.005. A window of under 4 s is counted over a few more seconds, and those differ if its end was pulled back.
 
 The verdict, causes, proof, symptom, places, beginning and end must be the same.
 
 ## What they found
 
 - **The way back** differed from the reverse question in 17 of 354 cases, with [W6200](../bugs/W6200-no-fault-while-replies-vanish.md)'s first fix in.
-- **[W7401](../bugs/W7401-late-data-changes-remarks.md)**: five ways in which late data changed a complete answer.
+- **[W7401](../bugs/W7401-late-data-changes-remarks.md)**: ten ways in which late data, or the time of asking, changed a complete answer. One had come with the fix of W6605.
 - **[C7400](../bugs/C7400-moved-rack-stays-in-flight.md)**: only 226 of 240 answers were complete, and six of the others were about a moved rack.
 
 ## The way back
@@ -67,4 +81,7 @@ The price is that a switch which is behind, or has a gap, on the way back alone 
 
 ## Lines
 
-LINES
+Diagnosis had 60,334 lines at 7e1790c, and has 63,030. The fixes of `why` added about 1,130 and deleted about 450. The rest came with the lists and `check`.
+
+Deleted: the way back's own rules for transients, start-up, unused headers, shares, dates and doubts; `ExpressionCost`'s second list of what a step uses; the second reader of `first_look`; and the dependence of a question's counts on when it is asked.
+`LostReplies` is no shorter for it, since it now also follows backends that have gone.

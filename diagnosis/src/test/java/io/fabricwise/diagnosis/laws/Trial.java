@@ -122,7 +122,7 @@ final class Trial {
   }
 
   private static Optional<String> difference(String path, JsonNode one, JsonNode other) {
-    // A short window's share is counted over a few more seconds if it is asked about at once.
+    // A short window's share is counted over a few more seconds, by its end as it was asked.
     boolean near =
         one.isFloatingPointNumber() && Math.abs(one.asDouble() - other.asDouble(-1)) < 0.005;
     Stream<Optional<String>> inner;

@@ -4,6 +4,7 @@ import static io.fabricwise.diagnosis.laws.Recording.second;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
+import com.google.errorprone.annotations.FormatMethod;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.diagnosis.index.ForwardingIndex;
 import io.fabricwise.diagnosis.laws.Trial.Asked;
@@ -37,6 +38,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What must hold of {@code why} on any history, with no oracle to say what the answer is. {@code
@@ -127,14 +129,22 @@ class LawsTest {
 
   @Test
   void lateDataDoesNotMatter() {
-    assertHolds(
-        "late data",
-        (trial, asked) ->
-            new SplittableRandom(trial.seed ^ Double.doubleToLongBits(asked.until()))
-                .splits(4)
-                .flatMap(
-                    random ->
-                        earlyAgainstWhole(trial, asked, partOf(trial, asked.until(), random))));
+    assertHolds("late data", LawsTest::withLateData);
+  }
+
+  @Test
+  @ExpectedToFail(value = "W7402", withExceptions = AssertionError.class)
+  void norDoesItToTheEarlierLossesOfTheseSeeds() {
+    assertThat(
+            Stream.of(new Trial(75_600_064), new Trial(75_700_373))
+                .flatMap(trial -> breaches(trial, LawsTest::withLateData, new AtomicInteger())))
+        .isEmpty();
+  }
+
+  private static Stream<Optional<String>> withLateData(Trial trial, Asked asked) {
+    return new SplittableRandom(trial.seed ^ Double.doubleToLongBits(asked.until()))
+        .splits(4)
+        .flatMap(random -> earlyAgainstWhole(trial, asked, partOf(trial, asked.until(), random)));
   }
 
   private static Stream<Optional<String>> earlyAgainstWhole(
@@ -207,6 +217,7 @@ class LawsTest {
     return breach(!Objects.equals(one, other), "%s, but %s", one, other);
   }
 
+  @FormatMethod
   private static Optional<String> breach(boolean broken, String how, Object... details) {
     return broken ? Optional.of(how.formatted(details)) : Optional.empty();
   }

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.lists;
 
+import java.util.OptionalLong;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -33,6 +34,11 @@ final class NamedChange {
 
   /** Both halves of an edit, and what came before them. */
   private static final int LATEST_RECORDS = 3;
+
+  /**
+   * @param removed when the line that was named went. A removal lasts until it is put back.
+   */
+  record Life(Window window, OptionalLong removed) {}
 
   private final String text;
   private final @Nullable RecordId id;
@@ -107,7 +113,7 @@ final class NamedChange {
    *
    * @param lookBack how much to cover of a line's life that may be as long as the records
    */
-  Known<Optional<Window>> life(History history, List<String> devices, long lookBack) {
+  Known<Optional<Life>> life(History history, List<String> devices, long lookBack) {
     Known<List<RecordId>> latest = id != null ? Known.fully(List.of(id)) : latest(history, devices);
     if (latest.value().isEmpty()) {
       return new Known<>(Optional.empty(), latest.lacks());
@@ -133,7 +139,7 @@ final class NamedChange {
     };
   }
 
-  private Known<Optional<Window>> life(
+  private Known<Optional<Life>> life(
       History history, StateRecord change, List<RecordId> latest, long lookBack) {
     require(
         change.causes().isEmpty() || change.op().isBase(),
@@ -150,9 +156,10 @@ final class NamedChange {
     }
     // A line that was there from the start is mostly of interest for what was done to it since.
     boolean original = since <= found.coverage().began() + Durations.TRANSIENT;
+    Window window = Window.of(original ? Math.max(since, change.time() - lookBack) : since, until);
+    boolean isRemovedLine = id == null && !change.op().adds();
     return Known.fully(
-        Optional.of(
-            Window.of(original ? Math.max(since, change.time() - lookBack) : since, until)));
+        Optional.of(new Life(window, isRemovedLine ? OptionalLong.of(change.time()) : OptionalLong.empty())));
   }
 
   /**

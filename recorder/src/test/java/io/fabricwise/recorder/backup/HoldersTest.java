@@ -1,7 +1,6 @@
 package io.fabricwise.recorder.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
@@ -22,11 +21,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three servers that give their names, of which one refuses for a while. */
 class HoldersTest {
@@ -87,33 +89,34 @@ class HoldersTest {
     return new Holders(folder, ClusterApi.to(folder), patience);
   }
 
-  private static List<String> namesFrom(Holders holders) throws IOException, InterruptedException {
+  private static Holders.Replies<String> namesFrom(Holders holders, boolean mayLack)
+      throws InterruptedException {
     return holders.askAll(
-        "tor", node -> List.of(Json.read(Holders.get(node, "name", Map.of()), String.class)));
+        "tor",
+        Set.of(),
+        node -> List.of(Json.read(Holders.get(node, "name", Map.of()), String.class)),
+        _ -> mayLack);
   }
 
-  @Test
-  void oneThatIsUpIsAskedAgain() throws Exception {
-    refusalsLeft.set(3);
+  @ParameterizedTest
+  @ValueSource(strings = {"up", "down"})
+  void oneThatFailsIsAwaitedOnlyIfItMayHaveKeptMore(String state) throws Exception {
+    stateOfTheBusyOne = state;
     Holders holders = holders(Duration.ofMinutes(1));
 
-    assertThat(namesFrom(holders)).containsExactlyInAnyOrderElementsOf(folder.names());
+    assertThat(namesFrom(holders, false).all()).isNotEmpty().doesNotContain(BUSY);
+    refusalsLeft.set(3);
+    assertThat(namesFrom(holders, true).all()).hasSize(3).contains(BUSY);
     assertThat(holders.passedOver()).isEmpty();
   }
 
-  @Test
-  void andIsNeverPassedOver() {
-    assertThatIOException()
-        .isThrownBy(() -> namesFrom(holders(Duration.ofMillis(1))))
-        .withMessageContaining(BUSY + " does not give its copy");
-  }
+  @ParameterizedTest
+  @CsvSource({"up, true", "catching_up, false"})
+  void andIsNamedIfItGoesOnFailing(String state, boolean wasUp) throws Exception {
+    stateOfTheBusyOne = state;
+    Holders holders = holders(Duration.ofMillis(1));
 
-  @Test
-  void oneThatIsCatchingUpIsPassedOverAndNamed() throws Exception {
-    stateOfTheBusyOne = "catching_up";
-    Holders holders = holders(Duration.ofMinutes(1));
-
-    assertThat(namesFrom(holders)).containsExactlyInAnyOrder("recorder-0", "recorder-2");
-    assertThat(holders.passedOver()).containsExactly(BUSY);
+    assertThat(namesFrom(holders, true).unheard()).contains(BUSY);
+    assertThat(holders.passedOver()).containsEntry(BUSY, wasUp);
   }
 }

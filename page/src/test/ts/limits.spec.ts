@@ -136,7 +136,6 @@ test("W6906: health leads to all of its gaps", async ({ page, cluster }) => {
 });
 
 test("W6907: an impact's window ends with the revert", async ({ page, cluster }) => {
-  test.fail(true, "W6907, on a fabric whose switches have since stopped recording");
   const replied = page.waitForResponse(/\/v1\/impact/);
   await open(page, cluster, { view: "losses", change: "acl.conf:41" });
   const { window } = await (await replied).json();

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.lists;
 
-import java.util.OptionalLong;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.diagnosis.read.Ancestry;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A change as a user names it: FILE:LINE, or a record's id. */
@@ -159,7 +159,9 @@ final class NamedChange {
     Window window = Window.of(original ? Math.max(since, change.time() - lookBack) : since, until);
     boolean isRemovedLine = id == null && !change.op().adds();
     return Known.fully(
-        Optional.of(new Life(window, isRemovedLine ? OptionalLong.of(change.time()) : OptionalLong.empty())));
+        Optional.of(
+            new Life(
+                window, isRemovedLine ? OptionalLong.of(change.time()) : OptionalLong.empty())));
   }
 
   /**

@@ -115,6 +115,9 @@ class Trials:
         reply.pop("tree", None)
         if not reply.get("confirmed"):
             return Outcome("undo", "not confirmed", False, losses[pair], known, described, reply)
+        if not all("file" in cause for cause in reply["causes"]):
+            verdict = "confirmed, but no line to undo"
+            return Outcome("undo", verdict, False, losses[pair], known, described, reply)
         self.routers.load(self._without(files, made, reply["causes"]))
         stays = pair in self.routers.settled_losses()
         stays = stays and pair in self.routers.settled_losses(DOUBT_SECONDS)

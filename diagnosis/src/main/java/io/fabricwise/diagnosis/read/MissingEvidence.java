@@ -28,9 +28,13 @@ public record MissingEvidence(Missing missing, long avoidedBy, boolean forGood) 
     return new MissingEvidence(missing, end, forGood);
   }
 
-  /** Whether it has only to arrive. */
+  /**
+   * Whether it has only to arrive. What is in flight at a window's end will. What a replay found in
+   * flight at some past moment stays so, however long one waits.
+   */
   public boolean isOnItsWay() {
-    return missing.reason() == Reason.LAGGING || missing.reason() == Reason.IN_FLIGHT;
+    return missing.reason() == Reason.LAGGING
+        || (missing.reason() == Reason.IN_FLIGHT && avoidedBy != 0);
   }
 
   public static List<MissingEvidence> expired(List<MissingEvidence> lacks) {

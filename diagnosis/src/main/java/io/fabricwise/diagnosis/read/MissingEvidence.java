@@ -28,13 +28,9 @@ public record MissingEvidence(Missing missing, long avoidedBy, boolean forGood) 
     return new MissingEvidence(missing, end, forGood);
   }
 
-  /**
-   * Whether it has only to arrive. What is in flight at a window's end will. What a replay found in
-   * flight at some past moment stays so, however long one waits.
-   */
+  /** Whether it has only to arrive. */
   public boolean isOnItsWay() {
-    return missing.reason() == Reason.LAGGING
-        || (missing.reason() == Reason.IN_FLIGHT && avoidedBy != 0);
+    return missing.reason() == Reason.LAGGING || missing.reason() == Reason.IN_FLIGHT;
   }
 
   public static List<MissingEvidence> expired(List<MissingEvidence> lacks) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One switch's flows for IPv6's multicast neighbour solicitations. A host sends those only to find
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 final class Solicitations {
   private static final Prefix MULTICAST = Prefix.parse("ff00::/8");
   private static final Prefix SOLICITED_NODE = Prefix.parse("ff02::1:ff00:0/104");
+  private static final int ICMPV6 = 58;
 
   /**
    * @param port empty for any
@@ -40,12 +42,17 @@ final class Solicitations {
   private final Set<Way> everPassed = new LinkedHashSet<>();
 
   /**
-   * An entry for each way that has gone, and for each drop that is not below a flow that passes.
+   * An entry for each way that has gone or been hidden, and for each drop that is more than a
+   * default below the flows that pass.
    */
   List<Tuple> doubts(Collection<Flow> discoveryFlows) {
     List<Flow> all = discoveryFlows.stream().filter(Solicitations::takesThem).toList();
     List<Flow> passing = all.stream().filter(flow -> flow.effect().kind() != Kind.DROP).toList();
-    List<Way> ways = passing.stream().map(Way::of).toList();
+    List<Flow> open =
+        passing.stream()
+            .filter(flow -> passing.stream().noneMatch(other -> hides(other, flow)))
+            .toList();
+    List<Way> ways = open.stream().map(Way::of).toList();
     everPassed.addAll(ways);
     return Stream.concat(
             everPassed.stream()
@@ -53,7 +60,10 @@ final class Solicitations {
                 .map(way -> "IPv6 neighbour solicitations " + way + " no longer go as they did"),
             all.stream()
                 .filter(flow -> flow.effect().kind() == Kind.DROP)
-                .filter(drop -> passing.stream().noneMatch(flow -> isAbove(flow, drop)))
+                .filter(
+                    drop ->
+                        passing.stream().noneMatch(flow -> isAbove(flow, drop))
+                            || open.stream().anyMatch(flow -> hides(drop, flow)))
                 .map(drop -> drop.key() + " drops IPv6 neighbour solicitations"))
         .distinct()
         .map(Solicitations::entry)
@@ -66,8 +76,27 @@ final class Solicitations {
   }
 
   private static boolean isAbove(Flow flow, Flow other) {
+    String port = flow.key().match().inPort();
+    String otherPort = other.key().match().inPort();
     return flow.key().table() == other.key().table()
-        && flow.key().priority() > other.key().priority();
+        && flow.key().priority() > other.key().priority()
+        && (port.isEmpty() || otherPort.isEmpty() || port.equals(otherPort));
+  }
+
+  /** Whether it leaves the other flow no solicitation. */
+  private static boolean hides(Flow flow, Flow other) {
+    Match wide = flow.key().match();
+    Match narrow = other.key().match();
+    return isAbove(flow, other)
+        && (wide.inPort().isEmpty() || wide.inPort().equals(narrow.inPort()))
+        && (covers(wide.dst(), SOLICITED_NODE) || covers(wide.dst(), narrow.dst()))
+        && covers(wide.src(), narrow.src())
+        && (wide.protocol() == Match.ANY || wide.protocol() == ICMPV6)
+        && narrow.rest().containsAll(wide.rest());
+  }
+
+  private static boolean covers(@Nullable Prefix wide, @Nullable Prefix narrow) {
+    return wide == null || (narrow != null && wide.contains(narrow));
   }
 
   private static Tuple entry(String text) {

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flows that stop packets below IP, and spare the probes. */
@@ -69,6 +71,26 @@ class BelowIpTest {
     assertThat(selective()).isEmpty();
 
     apply("priority=40,ipv6,ipv6_dst=ff02::/16,actions=drop", false);
+    assertThat(selective()).singleElement().asString().contains("drops IPv6 neighbour");
+  }
+
+  /** N7272. */
+  @Test
+  void aWayIsMissedWhileAHigherFlowSendsThemElsewhere() {
+    String higher = "priority=40,ipv6,ipv6_dst=ff02::/16,in_port=1,actions=output:3";
+    start(PASS);
+    apply(higher, false);
+    assertThat(selective()).singleElement().asString().contains("from port 1 no longer go");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in_port=1,", ""})
+  void aFlowForAnotherPortExcusesNoDrop(String port) {
+    start(PASS);
+    apply("priority=45,ipv6,ipv6_dst=ff02::/16,in_port=2,actions=output:1", false);
+    assertThat(selective()).isEmpty();
+
+    apply("priority=40,ipv6,ipv6_dst=ff02::/16," + port + "actions=drop", false);
     assertThat(selective()).singleElement().asString().contains("drops IPv6 neighbour");
   }
 

@@ -23,7 +23,7 @@ That argument was wrong for a third node that runs.
 ## The fix
 
 The two histories differ in the sockets. A node that ran on has closed its connections and accepts the next. A dead one refuses it, and a paused or cut-off one has closed nothing.
-So a peer that has hung up, with no failed attempt to connect since, stays a witness for up to 3 s of silence. No single fault waits for that.
+So a peer that has hung up, with no failed attempt to connect and no answer since ([C7240](C7240-an-old-hang-up-holds-questions.md)), stays a witness for up to 3 s of silence. No single fault waits for that.
 
 **Tests.** `ClockFaultTest.aZoneThatWasFrozenForLong*` and `PeerLinksTest.aPeerThatClosesALink*`.
 

@@ -81,11 +81,14 @@ public final class BackupApi {
     long from = given.positive("from");
     long to = given.positive("to");
     require(from <= to, "'from' is after 'to'");
+    // A node that lacks the newest counts or packets may be the only one to have the oldest.
+    long needed = id.kind() == StreamKind.STATE ? to : from;
     StreamLog log =
         store.streamsOf(id.device()).stream()
-            .filter(each -> each.id().equals(id) && each.confirmed().length() >= to)
+            .filter(each -> each.id().equals(id) && each.confirmed().length() >= needed)
             .findFirst()
-            .orElseThrow(() -> new NotNowException("this node lacks entry " + to + " of " + id));
+            .orElseThrow(
+                () -> new NotNowException("this node lacks entry " + needed + " of " + id));
     StreamLog.Suffix suffix;
     long edition = 0;
     long absent = 0;
@@ -101,7 +104,7 @@ public final class BackupApi {
       suffix = page.suffix();
       edition = page.edition();
     } else {
-      suffix = log.read(from, to, PAGE_BYTES);
+      suffix = log.read(from, Math.min(to, log.confirmed().length()), PAGE_BYTES);
     }
     checkHeld(id.device());
     return HttpResponse.of(

@@ -16,10 +16,13 @@ public interface Network {
   boolean send(String peer, Link link, PeerMessage message);
 
   /**
-   * Whether the peer has closed the link of pings, and no attempt to connect has failed since. It
-   * is then running, and has given this node up for dead.
+   * Whether the peer has closed the link of pings, and has since neither refused a connection nor
+   * answered a ping. It is then running, and has given this node up for dead.
    */
   default boolean hasHungUp(String peer) {
     return false;
   }
+
+  /** The peer has answered the ping that bore this time. */
+  default void answered(String peer, long pingSentAt) {}
 }

@@ -77,6 +77,27 @@ class PeerLinksTest {
     }
   }
 
+  /** C7240. */
+  @Test
+  void orUntilItAnswersALaterPing(@TempDir Path directory) throws IOException {
+    ClusterFolder folder = LocalCluster.create(directory, 2);
+    PeerMessage ping = PeerMessage.newBuilder().setPing(Ping.newBuilder().setSentAt(7)).build();
+
+    try (var links =
+        new PeerLinks(folder.asNode(SELF), SELF, new KnownMap(folder.map(), _ -> {}))) {
+      try (var _ = stalledPeer(folder.asNode(PEER))) {
+        links.send(PEER, Link.PINGS, ping);
+        turnUntil(links, () -> received.contains(ping));
+      }
+      turnUntil(links, () -> links.hasHungUp(PEER));
+
+      links.answered(PEER, 7);
+      assertThat(links.hasHungUp(PEER)).isTrue();
+      links.answered(PEER, 8);
+      assertThat(links.hasHungUp(PEER)).isFalse();
+    }
+  }
+
   private static void turnUntil(PeerLinks links, BooleanSupplier done) {
     await()
         .pollInSameThread()

@@ -50,7 +50,7 @@ final class Solicitations {
     List<Flow> passing = all.stream().filter(flow -> flow.effect().kind() != Kind.DROP).toList();
     List<Flow> open =
         passing.stream()
-            .filter(flow -> passing.stream().noneMatch(other -> hides(other, flow)))
+            .filter(flow -> passing.stream().noneMatch(upper -> hides(upper, flow)))
             .toList();
     List<Way> ways = open.stream().map(Way::of).toList();
     everPassed.addAll(ways);
@@ -84,10 +84,10 @@ final class Solicitations {
   }
 
   /** Whether it leaves the other flow no solicitation. */
-  private static boolean hides(Flow flow, Flow other) {
-    Match wide = flow.key().match();
-    Match narrow = other.key().match();
-    return isAbove(flow, other)
+  private static boolean hides(Flow upper, Flow lower) {
+    Match wide = upper.key().match();
+    Match narrow = lower.key().match();
+    return isAbove(upper, lower)
         && (wide.inPort().isEmpty() || wide.inPort().equals(narrow.inPort()))
         && (covers(wide.dst(), SOLICITED_NODE) || covers(wide.dst(), narrow.dst()))
         && covers(wide.src(), narrow.src())

@@ -33,6 +33,14 @@ public record MissingEvidence(Missing missing, long avoidedBy, boolean forGood) 
     return missing.reason() == Reason.LAGGING || missing.reason() == Reason.IN_FLIGHT;
   }
 
+  /**
+   * As {@link #isOnItsWay()}, for a window that ends then. What a replay of a past moment found in
+   * flight, at a device that has been heard through the whole window, stays so for good.
+   */
+  public boolean isOnItsWayFor(long until) {
+    return isOnItsWay() && (missing.reason() == Reason.LAGGING || avoidedBy < until);
+  }
+
   public static List<MissingEvidence> expired(List<MissingEvidence> lacks) {
     return lacks.stream().filter(lack -> lack.missing.reason() == Reason.EXPIRED).toList();
   }

@@ -8,6 +8,6 @@
 
 **Fix.** Both come from the same branches. The other places are in `trace`.
 
-**Test.** `DetailsTest.thePlacesAreThoseOfTheSymptom`. The judges of `sim generate` and of the random filters had wanted all places. The first now wants each place of the symptom and no other.
+**Test.** `DetailsTest.thePlacesAreThoseOfTheSymptom`. The judges of `sim generate` and of the random filters had wanted all places. The first now wants each place of the symptom and no other, and that no other symptom takes more packets. The second lets a share have drops of other symptoms elsewhere only if they began with the loss or as it grew.
 
 **Cost.** 13 pinned answers list fewer places.

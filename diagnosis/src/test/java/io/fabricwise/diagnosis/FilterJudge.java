@@ -4,6 +4,7 @@ import static io.fabricwise.diagnosis.FilterHistory.END;
 import static io.fabricwise.diagnosis.TinyFabric.instant;
 
 import com.google.common.collect.Sets;
+import io.fabricwise.diagnosis.FilterHistory.Drop;
 import io.fabricwise.diagnosis.FilterHistory.Edit;
 import io.fabricwise.diagnosis.FilterHistory.Kind;
 import io.fabricwise.model.Prefix;
@@ -20,7 +21,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -129,19 +130,34 @@ final class FilterJudge {
       return true;
     }
     double least = loss.shareBounds() == null ? loss.share() : loss.shareBounds().least();
-    Predicate<FilterHistory.Drop> there = drop -> loss.at().contains(drop.device());
-    Predicate<FilterHistory.Drop> alike = drop -> drop.outcome() == loss.symptom();
+    BiPredicate<Kind, Drop> there = (_, drop) -> loss.at().contains(drop.device());
+    BiPredicate<Kind, Drop> alike = (_, drop) -> drop.outcome() == loss.symptom();
+    BiPredicate<Kind, Drop> own = (kind, drop) -> cameWith(loss, droppedSince(kind, drop, second));
     // It may have several symptoms, or another loss may have one at the same switch.
-    return Stream.of(there.and(alike), there, there.or(alike.negate()))
+    return Stream.of(there.and(alike), there, there.or(own.and(alike.negate())))
         .map(its -> dropped(loss, its, second) / (double) history.sent())
         .anyMatch(share -> share > 0 && least - 0.01 <= share && share <= loss.share() + 0.01);
   }
 
-  private long dropped(Loss loss, Predicate<FilterHistory.Drop> its, int second) {
+  /** Drops that began before a loss, or after it last grew, are another's. */
+  private static boolean cameWith(Loss loss, int second) {
+    int began = loss.began() == null ? 0 : second(loss.began());
+    return began <= second && second <= (loss.grew() == null ? began : second(loss.grew()));
+  }
+
+  private int droppedSince(Kind kind, Drop drop, int second) {
+    int at = second / 10 * 10;
+    while (at >= 0 && history.drops(kind, history.linesAt(at), at).contains(drop)) {
+      at -= 10;
+    }
+    return at + 10;
+  }
+
+  private long dropped(Loss loss, BiPredicate<Kind, Drop> its, int second) {
     long dropped = 0;
     for (Kind kind : used.stream().filter(kind -> covers(loss, kind)).toList()) {
-      for (FilterHistory.Drop drop : history.drops(kind, history.linesAt(second), second)) {
-        dropped += its.test(drop) ? history.load.get(kind) / 2 : 0;
+      for (Drop drop : history.drops(kind, history.linesAt(second), second)) {
+        dropped += its.test(kind, drop) ? history.load.get(kind) / 2 : 0;
       }
     }
     return dropped;
@@ -243,10 +259,7 @@ final class FilterJudge {
             history.load.get(kind)
                 / 2
                 * history.drops(kind, history.linesAt(second), second).stream()
-                    .filter(
-                        drop ->
-                            !narrow
-                                || drop.equals(new FilterHistory.Drop(line.on(), Outcome.ACL_DENY)))
+                    .filter(drop -> !narrow || drop.equals(new Drop(line.on(), Outcome.ACL_DENY)))
                     .count();
       }
     }

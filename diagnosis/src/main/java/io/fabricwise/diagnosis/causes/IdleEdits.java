@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.causes;
 
-import io.fabricwise.diagnosis.control.BaseChanges;
 import io.fabricwise.diagnosis.control.Change;
 import io.fabricwise.diagnosis.control.DeviceKey;
 import io.fabricwise.diagnosis.trace.Branch;
@@ -52,8 +51,9 @@ final class IdleEdits {
         && loseAlike(trials.run(withOldText).trace(), now);
   }
 
+  /** A removal counts: it leaves the line an empty text. */
   private static boolean isEarlierText(Trial.Undo one, Trial.Undo edit) {
-    return BaseChanges.writesALine(one.change().record())
+    return one.change().record().source() instanceof Source.Line
         && edit.change().record().source() instanceof Source.Line
         && DeviceKey.of(one.change().record()).equals(DeviceKey.of(edit.change().record()))
         && Change.ORDER.compare(one.change(), edit.change()) < 0;

@@ -188,9 +188,22 @@ final class SpellCheck {
       } else if (!Way.places(all.stream().filter(alike).toList()).containsAll(loss.at())
           || needed.stream().anyMatch(way -> Collections.disjoint(way.places(), loss.at()))) {
         return Optional.of("is at " + loss.at() + ", not " + Way.places(needed));
+      } else if (!mayTakeMost(loss.symptom().word(), sure, all)) {
+        return Optional.of("symptom is " + loss.symptom().word() + ", the lesser of " + outcomes);
       }
     }
     return wrongShare(loss, moment, sure, all);
+  }
+
+  /** Whether no other symptom takes more packets, by some fair weighing of the ports. */
+  private boolean mayTakeMost(String symptom, List<Way> sure, List<Way> all) {
+    List<Way> own = all.stream().filter(way -> way.outcome().equals(symptom)).toList();
+    var bySymptom = sure.stream().collect(Collectors.groupingBy(Way::outcome)).values();
+    return PortWeights.of(scenario)
+        .anyMatch(
+            ports ->
+                bySymptom.stream()
+                    .allMatch(other -> ports.share(other) <= ports.share(own) + SHARE_TOLERANCE));
   }
 
   /** An observed share is that of the run's own packets, and any other is the tables'. */

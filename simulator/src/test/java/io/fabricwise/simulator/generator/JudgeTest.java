@@ -107,6 +107,34 @@ class JudgeTest {
   }
 
   @Test
+  void theLesserOfTwoSymptomsIsWrongEvenWithItsOwnPlace() throws IOException {
+    Scenario both =
+        ScenarioReader.parse(
+            "test",
+            """
+            duration_s: 12
+            fabric: {pod_groups: [{pods: 2, tors_per_pod: 1, planes: [0, 1]}], spines_per_plane: [1, 1]}
+            incidents:
+            - changes:
+              - {id: wall, at: 2, kind: config, file: acl.conf, line: 1, stmt: {type: acl, devices: agg-0-1, priority: 500, action: deny, src: any, dst: 'rack:1'}}
+              - {id: hole, at: 4, kind: config, file: te.conf, line: 1, stmt: {type: route, devices: agg-0-0, dst: 'rack:1/lo', via: discard}}
+              questions: [{at: 12, src: 0, dst: 1, about: [0, 12]}]
+            """);
+
+    Ruling ruling =
+        rule(
+            both,
+            answer ->
+                ((ObjectNode) answer.get("loss"))
+                    .put("symptom", "discard")
+                    .putArray("at")
+                    .add("agg-0-0"));
+
+    assertThat(rule(both, _ -> {})).isEqualTo(new Ruling(Grade.RIGHT, ""));
+    assertThat(ruling.reason()).startsWith("loss: symptom is discard, the lesser of");
+  }
+
+  @Test
   void theAnswerItselfIsRight() throws IOException {
     assertThat(rule(_ -> {})).isEqualTo(new Ruling(Grade.RIGHT, ""));
   }

@@ -19,7 +19,8 @@ wants a complete answer from just such records. After such an app's first upgrad
 
 **K14 is a limit, and no wrong answer.** `impact` still lists the pairs for which `why` names the change, as docs/traffic.md defines it. It has moved from the README to docs/limits.md, and its test stays.
 
-## K14 is fixed
+## A fix of K14 that failed
 
-A complete, empty list said that the drain had lost nothing, while it had doubled the loss. `impact` of such a change is now incomplete, and names the switch as `unrecorded`: no count says which of its drops came only because of the change.
-Listing the pair would charge the drain with all of them. Test: `CauseLimitsTest.aChangeThatSendsMorePacketsToALossIsNotCleared`, which had wanted the pair listed.
+For a while, `impact` of a change that only sent more packets into an older loss was incomplete, with the dropping switch as `unrecorded`. `LossListsTest.impactIsExactJustAfterAFailure` then failed on seed 41000038. There a switch fails 91 ms after a link, and its share of two pairs' packets joins the link's loss. By the simulator's truth the switch is no cause, and the empty list was exact. No record was missing, and asking again could never help.
+
+That is the same case as the drain, so no rule can keep one list complete and the other not. The fix was taken back, and K14 stays open until answers have a third role. Its test is expected to fail again: `CauseLimitsTest.aChangeThatSendsMorePacketsToALossHasAnImpact`.

@@ -18,7 +18,7 @@ The scripts of C6641, K6885 and K6884 have not been run, since they need an idle
 
 ## What the fixes caused
 
-The testers found over 50 bugs, and about half were made by the fixes. So a patch that passes its script is no evidence of much. The worst were Python's losses in a signal handler (L7150, L7151), and wrong answers from believing a switch's counts beside probes (W7185, W7180).
+The testers found over 50 bugs, and the fixes had made 23 of them. So a patch that passes its script is no evidence of much. The worst were Python's losses in a signal handler (L7150, L7151), and wrong answers from believing a switch's counts beside probes (W7185, W7180).
 Three are kept, with upgrade steps: [C7154, C7156](../bugs/C7154-an-idle-switch-of-an-old-program-does-not-count.md) and [C7181](../bugs/C7181-old-commands-cannot-read-a-found-line.md). The others are fixed.
 
 **No tester has met** the laws' changes to `why` and its rewritten way back, N7210 to N7214, W7215, W7217, or the last fixes: W7158, W7180 to W7187, W7271, W7276, N7272, L7241, C7240, C7242, C7901 and C7910. They come first next time.

@@ -21,13 +21,13 @@ The scripts of C6641, K6885 and K6884 have not been run, since they need an idle
 The testers found over 50 bugs, and the fixes had made 23 of them. So a patch that passes its script is no evidence of much. The worst were Python's losses in a signal handler (L7150, L7151), and wrong answers from believing a switch's counts beside probes (W7185, W7180).
 Three are kept, with upgrade steps: [C7154, C7156](../bugs/C7154-an-idle-switch-of-an-old-program-does-not-count.md) and [C7181](../bugs/C7181-old-commands-cannot-read-a-found-line.md). The others are fixed.
 
-**No tester has met** the laws' changes to `why` and its rewritten way back, N7210 to N7214, W7215, W7217, or the last fixes: W7158, W7180 to W7187, W7271, W7276, N7272, L7241, C7240, C7242, C7901 and C7910. They come first next time.
-The rewritten way back and the waits for late data broke `lab frr` and the tests on Open vSwitch, which no unit test noticed.
+**No tester has met** the laws' changes to `why` and its rewritten way back, N7210 to N7214, W7215, W7217, or the last fixes: W7158, W7180 to W7187, W7271, W7276, N7272, L7241, C7240, C7242 and C7901. They come first next time.
+The rewritten way back and the waits for late data broke `lab frr`, which no unit test noticed.
 
 ## Changed tests and judges
 
 The testers' accounts judge each change that they saw. Three were eased and made strict again: `FilterJudge`, `SpellCheck`, and the lists' rule for twins. Six classes now call `countFrom`, as the upgrade step asks.
-**These have had no second reader:** the tightened judges; `CauseSearchTest.aRemovalIsFoundBehindALaterLineWithItsKey` (W7187); `FabricTest`'s `found`; `BackupTest`'s restart case (C7242); the later changes to `WayBackTest`, `FeedsTest`, `UnheardSwitchesTest` and `LateJointCauseTest`, and 21 pins of the way back; and how the random edits of FRR count a confirmed answer with no line to undo.
+**These have had no second reader:** the tightened judges; `CauseSearchTest.aRemovalIsFoundBehindALaterLineWithItsKey` (W7187); `FabricTest`'s `found`; `BackupTest`'s restart case (C7242); three cases of `OriginsTest`, which now ask once the 5 s of start-up are over, since the way back is `in_flight` until then; the later changes to `WayBackTest`, `FeedsTest`, `UnheardSwitchesTest` and `LateJointCauseTest`, and 21 pins of the way back; and how the random edits of FRR count a confirmed answer with no line to undo.
 Not every new test was run without its fix. There, the evidence is a script that failed before.
 
 ## What it cost

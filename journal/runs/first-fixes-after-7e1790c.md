@@ -26,8 +26,8 @@ The rewritten way back and the waits for late data broke `lab frr`, which no uni
 
 ## Changed tests and judges
 
-The testers' accounts judge each change that they saw. Three were eased and made strict again: `FilterJudge`, `SpellCheck`, and the lists' rule for twins. Six classes now call `countFrom`, as the upgrade step asks.
-**These have had no second reader:** the tightened judges; `CauseSearchTest.aRemovalIsFoundBehindALaterLineWithItsKey` (W7187); `FabricTest`'s `found`; `BackupTest`'s restart case (C7242); three cases of `OriginsTest`, which now ask once the 5 s of start-up are over, since the way back is `in_flight` until then; the later changes to `WayBackTest`, `FeedsTest`, `UnheardSwitchesTest` and `LateJointCauseTest`, and 21 pins of the way back; and how the random edits of FRR count a confirmed answer with no line to undo.
+The testers' accounts judge each change that they saw. Three judges were eased and then tightened: `SpellCheck`, `FilterJudge`, and the lists' rule for twins. Six classes now call `countFrom`, as the upgrade step asks.
+One more model read the rest, and found that **the last two, and the check of random edits on FRR, are still less strict than they should be**: see [its table](testers-after-7e1790c.md#second-reading-of-the-last-changed-tests). It read the tightened judges; `CauseSearchTest.aRemovalIsFoundBehindALaterLineWithItsKey` (W7187); `FabricTest`'s `found`; `BackupTest`'s restart case (C7242); three cases of `OriginsTest`, which now ask once the 5 s of start-up are over, since the way back is `in_flight` until then; the later changes to `WayBackTest`, `FeedsTest`, `UnheardSwitchesTest` and `LateJointCauseTest`, and 21 pins of the way back; and how the random edits of FRR count a confirmed answer with no line to undo.
 Not every new test was run without its fix. There, the evidence is a script that failed before.
 
 ## What it cost
@@ -44,6 +44,18 @@ Half of oncall.yaml on an idle 32-core AMD EPYC, 7e1790c and 9aec3090 alternatel
 | Recorders' cores | 12.0, 11.5, 11.5 | 11.6, 11.4, 11.4 |
 
 The median is unchanged. The p99 was worse in two runs of three, and that was not traced. The slowest reply of every run came in the storm at 118 to 119 s.
+
+The last code, 880a888, then ran on the machine of the work, with nothing else running. These three runs came in this order:
+
+| | 880a888 | 7e1790c | 880a888 |
+|---|---|---|---|
+| Holds | **No** | **No** | Yes |
+| Wrong, incomplete, excused | 0, 10, 99 | 0, 0, 119 | 0, 0, 0 |
+| Wait, p50 and p99, ms | 13.7, 196 | 15.9, 599 | 15.1, 476 |
+| Acknowledgement, p99, ms | 2,312 | 2,689 | 281 |
+
+In the first, acknowledgements stalled for 3.5 s near second 60, with no fault and idle cores. The disk was sampled only in the other two. Its mean write took 22 to 24 ms during 7e1790c's stall, against a median of 0.4 ms, and at most 5.4 ms in the run that held.
+So the disk is the likely cause of the first stall too, which is not proved. **The ten incomplete answers that were not excused are untraced,** and their report was not kept. The new waits for late data are the first suspect.
 
 `incidents` was not polled in these runs. Its rebuilding of the survey for crossed records was not measured at this load. Instead, a fabric of over 512 prefixes no longer rebuilds for them, and says `too_large`.
 

@@ -308,3 +308,27 @@ No lost data was found. Each find repeats, passes its control, and shows on 7e17
 - `LeftoverGaps` writes no `GapNotice`, and a node that stayed up still trusts that stream's notices. A replica with the counts but not yet the gap's record would show zero packets. Four tries did not show it.
 - `SwitchCounts.through` passes a restart's gap, so drops that come later from a spool may never be read.
 - A Java switch that spools only counts, and no state, is a gap from the cut to the kill, though the counts arrive. Seen once, with a damaged spool. It is honest.
+
+## Second reading of the last changed tests
+
+880a888e against 7e1790c, read and not run.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| Random edits of FRR: "confirmed, but no line to undo" | **Eased** | One cause without a file now skips the whole undo, even of the lines beside it, and no number of such answers fails the run, though whether seed 7903 may say "confirmed" is still open. |
+| `FilterJudge`, tightened | **Eased**, less than before | It accepts both old sums and a third, which W6202 needs, so a share can still take in another symptom's drops from another loss that began between this one's `began` and `grew`. |
+| The lists' rule for twins, tightened | **Eased**, less than before | 7e1790c had no such excuse; a confirmed row with a wrong or missing cause now stays wrong, but counts are still not compared, and `checkListed`'s mistakes (too few pairs, ended too soon) do not mark a confirmed row. |
+| `SpellCheck`, tightened | Pinned a bug (W6202); as strict now | It wants every place of the symptom and no other, and rejects the lesser symptom, which `JudgeTest` tests. |
+| `CauseSearchTest.aRemovalIsFoundBehindALaterLineWithItsKey` | Pinned a bug (W7187) | It still wants an exact, confirmed answer with the removal, and docs/causes.md says that an edit which changes nothing for the packets is no cause. |
+| `FabricTest`'s `found` | Pinned a bug (W6209) | All three lines were there before the first reading, and the assertions are as exact. |
+| `BackupTest`'s restart case | As strict | It still wants all three streams of every device restored; the set-up gains a floor, and that retention always leaves one is C7242's word, which I did not check. |
+| `OriginsTest`, three cases | As strict for their purpose | The same assertions are made 5 s later, so these cases no longer check the answer during start-up, not even that it is `in_flight`. |
+| `WayBackTest`: the brief loop | Pinned a bug (W9010) | A loop made by a line is no transient by docs/diagnosis.md; a real transient takes its place, and a new case wants the loops listed. |
+| `WayBackTest`: the lagging switch | Pinned a bug (W2200's fix, reversed) | It wants `missing` exactly and the same place, and now also one cause. |
+| `WayBackTest`: the rest | As strict | A null `began` became the true time, and the others are new cases or names. |
+| `FeedsTest` | As strict | No assertion changed; the restarted switch also restates the route and links that replies need. |
+| `UnheardSwitchesTest` | As strict | No assertion changed; the spine also restates its route for replies. |
+| `LateJointCauseTest` | As strict, and more | The late spine is taken off the way back too, so only the cause search can name it; W5102 must now pass, and two cases are new. |
+| 21 pins of the way back | As strict in form; content not checked | Exactly 21 digests changed (16 generated, 5 on-call) and no verdict did, but digests cannot be read, so that only the way back differs is the commit's word, "by those that were compared". |
+
+So "eased and made strict again" holds for `SpellCheck`, and only in part for `FilterJudge` and the twins.

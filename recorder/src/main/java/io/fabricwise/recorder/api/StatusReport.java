@@ -77,7 +77,7 @@ final class StatusReport {
   }
 
   static String state(Streams.NodeStatus node) {
-    return !node.up() ? "down" : node.caughtUp() ? "up" : "catching_up";
+    return !node.up() ? "down" : node.hasItsOwn() ? "up" : "catching_up";
   }
 
   private static List<Result<Object>> read(

@@ -41,7 +41,7 @@ final class LaggingHomes {
     if (now - lookedAt >= FeedLimits.WITNESSED_EVERY && !copies.isSmallFabric()) {
       lookedAt = now;
       Set<String> next = new HashSet<>(devices);
-      next.removeIf(device -> !copies.of(device).isLastToldBy(own));
+      next.removeIf(device -> !holds.test(device) || !copies.of(device).isLastToldBy(own));
       for (String device : copies.liveDevicesBefore(now - FeedLimits.TOLD_BESIDE_FROM)) {
         if (holds.test(device) && !homes.test(device) && isFurtherHere(device, now)) {
           next.add(device);

@@ -1,7 +1,6 @@
 package io.fabricwise.recorder.monitoring;
 
 import static java.util.stream.Collectors.toMap;
-import static java.util.stream.Collectors.toSet;
 
 import io.fabricwise.client.ClusterFolder;
 import io.fabricwise.client.access.Credential;
@@ -14,7 +13,6 @@ import io.micrometer.core.instrument.FunctionCounter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Set;
 
 /** This node's view of its peers, and of the copies that they and it hold. */
 public final class ClusterSurvey implements Runnable {
@@ -44,11 +42,7 @@ public final class ClusterSurvey implements Runnable {
         "1 if this node hears the peer",
         "peer",
         nodes.stream().collect(toMap(NodeStatus::name, peer -> peer.up() ? 1 : 0)));
-    surveyShards(
-        nodes.stream()
-            .filter(peer -> peer.up() && peer.caughtUp())
-            .map(NodeStatus::name)
-            .collect(toSet()));
+    surveyShards(nodes.stream().filter(NodeStatus::up).toList());
     StreamNode.Gauges own = node.gauges();
     gauges.set("streams.behind", "Streams that this node has yet to copy", own.streamsBehind());
     gauges.set("streams.disputed", "Devices whose replicas disagree", own.disputed().size());
@@ -70,12 +64,17 @@ public final class ClusterSurvey implements Runnable {
     }
   }
 
-  private void surveyShards(Set<String> whole) {
+  private void surveyShards(List<NodeStatus> up) {
     int missingCopy = 0;
     int unavailable = 0;
     int moving = 0;
-    for (ClusterMap.Shard shard : node.map().shards()) {
-      long copies = shard.nodes().stream().filter(whole::contains).count();
+    List<ClusterMap.Shard> shards = node.map().shards();
+    for (int number = 0; number < shards.size(); number++) {
+      ClusterMap.Shard shard = shards.get(number);
+      int copies = 0;
+      for (NodeStatus peer : up) {
+        copies += shard.nodes().contains(peer.name()) && peer.hasCaughtUpOn(number) ? 1 : 0;
+      }
       missingCopy += copies < shard.nodes().size() ? 1 : 0;
       unavailable += 2 * copies <= shard.nodes().size() ? 1 : 0;
       moving += shard.move() != null ? 1 : 0;

@@ -2,6 +2,7 @@ package io.fabricwise.recorder.monitoring;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.fabricwise.model.Placement;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -50,17 +51,22 @@ public final class DeviceSurvey implements Runnable {
     List<String> devices = history.devices();
     gauges.set("devices", "Devices that this node holds", devices.size());
     countEntries(devices);
-    List<String> judged = isCurrent() ? devices : List.of();
+    List<String> judged = thoseItIsCurrentOn(devices);
     surveyLag(judged);
     surveyGaps(judged);
   }
 
   /** A node that is behind or cut off would blame the devices for its own lag. */
-  private boolean isCurrent() {
-    return streams.now() != 0
-        && Majority.isHeardBy(streams)
-        && streams.nodes().stream()
-            .anyMatch(node -> node.name().equals(streams.self()) && node.caughtUp());
+  private List<String> thoseItIsCurrentOn(List<String> devices) {
+    if (streams.now() == 0 || !Majority.isHeardBy(streams)) {
+      return List.of();
+    }
+    Placement placement = streams.placement();
+    return streams.nodes().stream()
+        .filter(node -> node.name().equals(streams.self()))
+        .flatMap(
+            self -> devices.stream().filter(each -> self.hasCaughtUpOn(placement.shardOf(each))))
+        .toList();
   }
 
   private Map<StreamId, Long> lengthsOf(List<String> devices) {

@@ -42,7 +42,7 @@ public final class Absences {
         if (!node.up() && neighbours.contains(node.name())) {
           absences.put(node.name(), new Absence(now));
         }
-      } else if (node.up() && (node.caughtUp() || !absence.lasted)) {
+      } else if (node.up() && (node.hasItsOwn() || !absence.lasted)) {
         absences.remove(node.name());
       } else {
         absence.lasted = now - absence.since >= CACHED_FROM;

@@ -145,7 +145,7 @@ public final class Rejoining {
     boolean atOnce = ending || neighbours.isEmpty() || (host.now() >= endsAt && missing.isEmpty());
     if (!atOnce
         && !missing.isEmpty()
-        && fetcher.backlog(Lane.STATE) > Readiness.FAR_BEHIND
+        && fetcher.ownBacklog(Lane.STATE) > Readiness.FAR_BEHIND
         && Priority.PACKETS.givesWayAt(peers.rounds().delayMicros())) {
       // The shards that wait for its vote come before those that have two others.
       return;
@@ -159,7 +159,7 @@ public final class Rejoining {
                 progress,
                 progress.nextShard++,
                 fetcher,
-                !atOnce && fetcher.backlog(lane) > FETCHED_AHEAD);
+                !atOnce && fetcher.ownBacklog(lane) > FETCHED_AHEAD);
           }
         });
     lanes.keySet().removeIf(lane -> shardsLeft(lane) == 0);
@@ -176,7 +176,7 @@ public final class Rejoining {
    * last shards.
    */
   private void beginIfSwamped(Fetcher fetcher, Surveyor surveyor) {
-    int behind = fetcher.queued(Lane.STATE);
+    int behind = fetcher.ownQueued(Lane.STATE);
     mayBeginAgain |= behind <= Readiness.FAR_BEHIND;
     if (mayBeginAgain
         && behind > FETCHED_AHEAD
@@ -208,9 +208,9 @@ public final class Rejoining {
 
   /** It votes on no packets of a device while it owes state, so they would fall behind again. */
   private boolean isDue(Lane lane, int shard, Fetcher fetcher) {
-    return fetcher.queued(lane) < FETCHED_AHEAD
+    return fetcher.ownQueued(lane) < FETCHED_AHEAD
         && (lane == Lane.STATE
-            || fetcher.backlog(Lane.STATE) <= Readiness.FAR_BEHIND
+            || fetcher.ownBacklog(Lane.STATE) <= Readiness.FAR_BEHIND
             || !standing.owesState(shard));
   }
 

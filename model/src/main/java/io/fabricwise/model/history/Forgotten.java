@@ -146,6 +146,15 @@ public record Forgotten(
     return new Forgotten(ranges, unlisted, dated, sweeps, spent, pasts);
   }
 
+  /** Whether it is equal but for the times of the sweeps, which are each replica's own. */
+  public boolean isAlike(Forgotten other) {
+    return unlisted == other.unlisted
+        && dated == other.dated
+        && ranges.equals(other.ranges)
+        && spent.equals(other.spent)
+        && spared.equals(other.spared);
+  }
+
   /** Whether a sweep from this time on may have left no trace of a removal. */
   public boolean mayHaveGrownSince(long time) {
     return !ranges.isEmpty() && sweeps.stream().anyMatch(sweep -> sweep.at() >= time);

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,18 @@ final class QuietDevices {
       return new Page(out.toBytes(), starts);
     }
 
+    Page without(RecordId first, Predicate<RecordId> removed) {
+      Wire.Out out = new Wire.Out();
+      int[] left = new int[starts.length];
+      for (int i = 0; i + 1 < starts.length; i++) {
+        if (starts[i] < starts[i + 1] && !removed.test(first.withSeq(first.seq() + i))) {
+          out.raw(bytes, starts[i], starts[i + 1] - starts[i]);
+        }
+        left[i + 1] = out.size();
+      }
+      return out.size() == bytes.length ? this : new Page(out.toBytes(), left);
+    }
+
     long heapBytes() {
       return bytes.length + (long) Integer.BYTES * starts.length;
     }
@@ -55,10 +68,22 @@ final class QuietDevices {
     int misses;
     volatile Page[] pages = new Page[0];
 
-    Copy(Coverage.Life life, long now) {
-      incarnation = life.incarnation();
-      seqThen = life.lastSeq();
-      firstMissedAt = now;
+    Copy(long incarnation, long seqThen, long firstMissedAt) {
+      this.incarnation = incarnation;
+      this.seqThen = seqThen;
+      this.firstMissedAt = firstMissedAt;
+    }
+
+    Copy without(String device, Predicate<RecordId> removed) {
+      Page[] left = pages.clone();
+      Arrays.setAll(left, number -> left[number].without(firstOf(device, number), removed));
+      Copy thinned = new Copy(incarnation, seqThen, firstMissedAt);
+      thinned.pages = left;
+      return thinned;
+    }
+
+    RecordId firstOf(String device, int page) {
+      return new RecordId(device, incarnation, (long) page * PAGE_RECORDS + 1);
     }
 
     long loaded() {
@@ -93,7 +118,8 @@ final class QuietDevices {
       DeviceSummary device = feed.summary(id.device(), now);
       // A switch's records are cited only by its own racks' questions.
       if (device != null && device.changes().of(Relations.ROUTE) == 0) {
-        copies.put(id.device(), new Copy(device.coverage().lives().getLast(), now));
+        Coverage.Life life = device.coverage().lives().getLast();
+        copies.put(id.device(), new Copy(life.incarnation(), life.lastSeq(), now));
       }
       return null;
     } else if (copy.incarnation > id.incarnation() || id.seq() < 1) {
@@ -127,7 +153,7 @@ final class QuietDevices {
 
   private static void load(History history, String device, Copy copy, long lastSeq) {
     int number = (int) (copy.loaded() / PAGE_RECORDS);
-    RecordId first = new RecordId(device, copy.incarnation, (long) number * PAGE_RECORDS + 1);
+    RecordId first = copy.firstOf(device, number);
     int count = (int) Math.min(PAGE_RECORDS, lastSeq - first.seq() + 1);
     int misses = copy.misses;
     // If the read fails, it is not tried again until questions have missed it again.
@@ -157,5 +183,10 @@ final class QuietDevices {
   /** A page that is being read goes to a copy that is no longer here. */
   void forget() {
     copies.clear();
+  }
+
+  /** Likewise. */
+  void forget(Predicate<RecordId> removed) {
+    copies.replaceAll((device, copy) -> copy.without(device, removed));
   }
 }

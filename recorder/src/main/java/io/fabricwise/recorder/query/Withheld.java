@@ -1,13 +1,15 @@
 package io.fabricwise.recorder.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.Forgotten;
 import io.fabricwise.model.history.Lookup;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.recorder.follow.KnownSweeps;
 import io.fabricwise.recorder.store.SweptCopies.Taken;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that a sweep is about to remove. This node shows none of them as a cause, so a
@@ -37,127 +41,146 @@ public final class Withheld {
   /** Lets a quick sweep finish, so that exports and floors agree with what a question is told. */
   private static final Duration WAIT_FOR_REMOVAL = Duration.ofMillis(500);
 
-  private final Runnable forgetCaches;
-  private volatile boolean empty = true;
+  private record Hold(
+      Predicate<RecordId> records, Map<String, Taken> taken, boolean decided, long sinceNanos) {
+    long nanosToWait() {
+      Duration limit = decided ? WAIT_FOR_REMOVAL : WAIT_FOR_DECISION;
+      return sinceNanos + limit.toNanos() - System.nanoTime();
+    }
+
+    /** Only a select that could resolve a citation by key is affected. */
+    boolean affects(Read.Select select, List<?> found) {
+      Taken next = select.withRemoved() && select.since() > 0 ? taken.get(select.device()) : null;
+      return next != null
+          && select.since() < next.floor()
+          && found.stream().anyMatch(each -> records.test(((StateRecord) each).id()));
+    }
+  }
+
+  private final KnownSweeps sweeps;
+  private final Consumer<Predicate<RecordId>> forgetById;
+
+  // Written under this.
+  private volatile @Nullable Hold hold;
+  private volatile @Nullable Hold lastDecided;
   private volatile long releases;
 
-  // Guarded by this.
-  private Predicate<RecordId> withheld = _ -> false;
-  private Map<String, Taken> taken = Map.of();
-  private boolean decided;
-  private long changedAtNanos;
-
-  Withheld(Runnable forgetCaches) {
-    this.forgetCaches = forgetCaches;
+  Withheld(KnownSweeps sweeps, Consumer<Predicate<RecordId>> forgetById) {
+    this.sweeps = sweeps;
+    this.forgetById = forgetById;
   }
 
   /** Withholds these, in place of any others. */
   public synchronized void hold(
       Predicate<RecordId> records, Map<String, Taken> floors, boolean isDecided) {
-    withheld = records;
-    taken = floors;
-    decided = isDecided;
-    empty = false;
-    changedAtNanos = System.nanoTime();
+    forgetWhatWasDecided();
+    hold = new Hold(records, floors, isDecided, System.nanoTime());
+    if (isDecided) {
+      lastDecided = hold;
+      sweeps.onDecided(records, floors);
+    }
     notifyAll();
   }
 
   public synchronized void release() {
-    if (!empty) {
-      forgetCaches.run();
-      withheld = _ -> false;
-      taken = Map.of();
-      releases++;
-      empty = true;
+    if (hold != null) {
+      forgetWhatWasDecided();
+      hold = null;
       notifyAll();
     }
   }
 
-  boolean isEmpty() {
-    return empty;
-  }
-
-  private long nanosLeftOf(Duration limit) {
-    return changedAtNanos + limit.toNanos() - System.nanoTime();
-  }
-
-  Map<RecordId, Lookup<StateRecord>> records(Supplier<Map<RecordId, Lookup<StateRecord>>> read) {
-    return readWithout(read, this::withoutRecords);
-  }
-
-  /** Only a select that could resolve a citation by key is affected. */
-  <T> List<Result<T>> results(List<? extends Read<?>> reads, Supplier<List<Result<T>>> read) {
-    return readWithout(read, results -> withoutVersions(reads, results));
-  }
-
-  private <T> T readWithout(Supplier<T> read, UnaryOperator<T> without) {
-    while (true) {
-      long releasesBefore = releases;
-      T found = read.get();
-      if (empty && releases == releasesBefore) {
-        return found;
-      }
-      synchronized (this) {
-        while (releases == releasesBefore) {
-          T shown = without.apply(found);
-          long left = nanosLeftOf(decided ? WAIT_FOR_REMOVAL : WAIT_FOR_DECISION);
-          if (left <= 0 || shown.equals(found)) {
-            return shown;
-          }
-          waitNanos(left);
-        }
-      }
-      // It may have found, and cached, what has been removed since.
-      forgetCaches.run();
+  /** A read that is under way may have found some of it, and is made again. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Written under this.
+  private void forgetWhatWasDecided() {
+    Hold last = hold;
+    if (last != null && last.decided()) {
+      sweeps.onRemoved();
+      forgetById.accept(last.records());
+      releases++;
     }
   }
 
-  private void waitNanos(long nanos) {
+  /** Whether this node knows which records the sweep under way removes. */
+  public boolean isDecided() {
+    Hold now = hold;
+    return now != null && now.decided();
+  }
+
+  /** Whether what a select has just found in memory has to be left to {@link #results}. */
+  boolean affects(Read.Select select, List<StateRecord> found) {
+    Hold now = hold;
+    Hold last = lastDecided;
+    return (now != null && now.affects(select, found))
+        || (last != null && last.affects(select, found));
+  }
+
+  Map<RecordId, Lookup<StateRecord>> records(Supplier<Map<RecordId, Lookup<StateRecord>>> read) {
+    return readWithout(read, Withheld::withoutRecords);
+  }
+
+  <T> List<Result<T>> results(List<? extends Read<?>> reads, Supplier<List<Result<T>>> read) {
+    return readWithout(read, (held, results) -> withoutVersions(held, reads, results));
+  }
+
+  private <T> T readWithout(Supplier<T> read, BiFunction<Hold, T, T> without) {
+    while (true) {
+      long releasesBefore = releases;
+      T found = read.get();
+      for (Hold held = hold; releases == releasesBefore; held = hold) {
+        T shown = held == null ? found : without.apply(held, found);
+        if (held == null || held.nanosToWait() <= 0 || shown.equals(found)) {
+          return shown;
+        }
+        awaitAnother(held);
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each order makes a new one.
+  private synchronized void awaitAnother(Hold held) {
     try {
-      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+      while (hold == held && held.nanosToWait() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, held.nanosToWait());
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new CancellationException("the node is stopping");
     }
   }
 
-  private Map<RecordId, Lookup<StateRecord>> withoutRecords(
-      Map<RecordId, Lookup<StateRecord>> found) {
+  private static Map<RecordId, Lookup<StateRecord>> withoutRecords(
+      Hold held, Map<RecordId, Lookup<StateRecord>> found) {
     Map<RecordId, Lookup<StateRecord>> shown = new LinkedHashMap<>(found);
     shown.replaceAll(
         (id, lookup) ->
-            lookup instanceof Lookup.Found && withheld.test(id)
-                ? new Lookup.Missing<>(decided ? Reason.EXPIRED : Reason.UNREACHABLE)
+            lookup instanceof Lookup.Found && held.records().test(id)
+                ? new Lookup.Missing<>(held.decided() ? Reason.EXPIRED : Reason.UNREACHABLE)
                 : lookup);
     return shown;
   }
 
-  private <T> List<Result<T>> withoutVersions(
-      List<? extends Read<?>> reads, List<Result<T>> found) {
+  private static <T> List<Result<T>> withoutVersions(
+      Hold held, List<? extends Read<?>> reads, List<Result<T>> found) {
     List<Result<T>> shown = new ArrayList<>(found);
     for (int i = 0; i < reads.size(); i++) {
-      Taken next = taken.get(reads.get(i).device());
-      if (next != null && reads.get(i) instanceof Read.Select select) {
-        shown.set(i, asIfSwept(select, found.get(i), next));
+      if (reads.get(i) instanceof Read.Select select
+          && held.affects(select, found.get(i).items())) {
+        shown.set(i, held.decided() ? asIfSwept(held, select, found.get(i)) : Result.unreachable());
       }
     }
     return shown;
   }
 
-  private <T> Result<T> asIfSwept(Read.Select select, Result<T> result, Taken next) {
-    if (!select.withRemoved() || select.since() == 0 || select.since() >= next.floor()) {
-      return result;
-    }
-    List<T> left =
-        result.items().stream().filter(each -> !withheld.test(((StateRecord) each).id())).toList();
-    if (left.size() == result.items().size()) {
-      return result;
-    }
-    Coverage swept =
+  private static <T> Result<T> asIfSwept(Hold held, Read.Select select, Result<T> result) {
+    Taken next = requireNonNull(held.taken().get(select.device()));
+    return new Result<>(
+        result.items().stream()
+            .filter(each -> !held.records().test(((StateRecord) each).id()))
+            .toList(),
         result
             .coverage()
             .withFloor(next.floor())
-            .forgetting(next.forgotten().plus(Forgotten.DATED));
-    return decided ? new Result<>(left, swept) : Result.unreachable();
+            .forgetting(next.forgotten().plus(Forgotten.DATED)));
   }
 }

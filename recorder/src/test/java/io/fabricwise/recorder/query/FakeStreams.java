@@ -52,6 +52,26 @@ public record FakeStreams(
     return new ClusterHistory(streams, _ -> replica);
   }
 
+  /** The same, and it tells of each request that memory could not spare. */
+  public static ClusterHistory historyOf(Store store, Streams streams, Runnable onRequest) {
+    Replica replica = new LocalReplica(store.history(streams::now), streams, Runnable::run);
+    return new ClusterHistory(
+        streams,
+        _ ->
+            new Replica() {
+              @Override
+              public CompletableFuture<Reply> fetch(Request request) {
+                onRequest.run();
+                return replica.fetch(request);
+              }
+
+              @Override
+              public CompletableFuture<DeviceNames> devices() {
+                return replica.devices();
+              }
+            });
+  }
+
   /** One store answers the reads, and another the look-ups by id. */
   public static ClusterHistory historyOf(Store reads, Store records, Streams streams) {
     Replica one = new LocalReplica(reads.history(streams::now), streams, Runnable::run);

@@ -1,5 +1,6 @@
 package io.fabricwise.recorder.follow;
 
+import static io.fabricwise.model.Times.MINUTE;
 import static io.fabricwise.model.Times.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,7 +41,10 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -200,6 +204,45 @@ class MemoryAcrossSweepsTest {
 
     assertThat(KEPT.keySet()).allMatch(relation -> memory().select(whole(relation)) == null);
     assertThat(cluster.records(doomed).values()).containsOnly(new Lookup.Missing<>(Reason.EXPIRED));
+  }
+
+  /** As in dating a standing fault, whose windows move with the clock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void looksFurtherAndFurtherBackAreCutFromOneSlice(boolean swept) throws IOException {
+    if (swept) {
+      sweepAll(3);
+    }
+    now += 70 * MINUTE;
+    cluster.forgetRecords();
+    for (int question = 0; question < 3; question++) {
+      tick();
+      fetches = 0;
+      long until = now;
+      for (long back : List.of(15 * MINUTE, MINUTE, 50 * MINUTE, 5 * MINUTE)) {
+        Read.Select look = whole("route").during(until - back, until);
+        assertThat(cluster.followed().read(look).items())
+            .isEqualTo(home.history(() -> now).read(look).items());
+        until -= back;
+      }
+      assertThat(fetches).isEqualTo(question == 0 ? 3 : 0);
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void noQuestionWaitsForAFeedThatIsWaitingForTheIndex() throws InterruptedException {
+    long mark = now;
+    Thread feed = Thread.ofPlatform().unstarted(this::tick);
+    synchronized (cluster.copies().indexFeed.filterLock) {
+      feed.start();
+      while (feed.getState() != Thread.State.BLOCKED) {
+        Thread.onSpinWait();
+      }
+      assertThat(memory().coverage().completeThrough()).isEqualTo(mark);
+      assertThat(memory().select(whole("policy").during(0, mark))).hasSize(6);
+    }
+    feed.join();
   }
 
   private void assertAllIsInMemoryAsIn(Store store) {

@@ -89,8 +89,10 @@ public final class QuietKeys extends ForwardingHistory<History> {
         && (!one.op().adds() || one.tuple().equals(other.tuple()));
   }
 
-  private static Coverage lowered(Coverage coverage, long floor) {
-    List<Coverage.Hole> others = coverage.holes().subList(1, coverage.holes().size());
+  /** The same, with another floor or none. */
+  static Coverage lowered(Coverage coverage, long floor) {
+    List<Coverage.Hole> others =
+        coverage.holes().subList(coverage.expiredBefore() > 0 ? 1 : 0, coverage.holes().size());
     return new Coverage(coverage.lives(), others, true, coverage.forgotten()).withFloor(floor);
   }
 }

@@ -150,7 +150,7 @@ final class StopGraph {
     return stop;
   }
 
-  private boolean hasMet(String device) {
+  boolean hasMet(String device) {
     return switches.containsKey(device);
   }
 

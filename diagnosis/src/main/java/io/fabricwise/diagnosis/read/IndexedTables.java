@@ -1,0 +1,61 @@
+package io.fabricwise.diagnosis.read;
+
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Read;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index's copy of a device's tables, with a replica's coverage.
+ *
+ * <p>Below the floor the copy may have versions that the store has lost, and no answer may show
+ * those. A sweep takes only versions that were replaced before the floor. So a table in which none
+ * was is the same in both, and any other is left to the store. So are routes, since the copy does
+ * not tell when their remarks were rewritten.
+ */
+record IndexedTables(TableIndex.Device tables, Coverage coverage) {
+  /** What the store would find; null if that takes a read. */
+  @Nullable List<TableIndex.Version> select(Read.Select select) {
+    long floor = coverage.expiredBefore();
+    if (select.since() >= floor) {
+      return tables.select(select);
+    }
+    List<TableIndex.Version> all =
+        tables.select(select.during(select.since(), Math.max(select.until(), floor)));
+    if (all == null || all.isEmpty()) {
+      return all;
+    }
+    Set<Tuple.Key> old = new HashSet<>();
+    List<TableIndex.Version> found = new ArrayList<>(all.size());
+    for (TableIndex.Version version : all) {
+      if (version.time() < floor
+          && (select.relation().equals(Relations.ROUTE)
+              || !old.add(version.entry().tuple().key())
+              || mayReplaceAnother(version, select.since()))) {
+        return null;
+      } else if (version.time() <= select.until()) {
+        found.add(version);
+      }
+    }
+    return found;
+  }
+
+  private boolean mayReplaceAnother(TableIndex.Version version, long since) {
+    return version.time() > since
+        && (!version.adds() || version.incarnation() != coverage.lives().getFirst().incarnation());
+  }
+
+  /** Through when a table must stay the same, for the store to have it so all through a span. */
+  long quietThrough(long since, long until) {
+    return isBelowTheFloor(since) ? Math.max(until, coverage.expiredBefore()) : until;
+  }
+
+  boolean isBelowTheFloor(long time) {
+    return time < coverage.expiredBefore();
+  }
+}

@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.read;
 
-import java.util.Collections;
-import io.fabricwise.model.Relations;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -9,14 +7,15 @@ import io.fabricwise.diagnosis.trace.Counterparts;
 import io.fabricwise.diagnosis.trace.Fanout;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.SwitchClass;
+import io.fabricwise.model.Relations;
 import io.fabricwise.rules.forwarding.Entry;
 import io.fabricwise.rules.forwarding.EntryCheck;
 import io.fabricwise.rules.forwarding.Joined;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +114,8 @@ final class SwitchClasses {
 
     private @Nullable SwitchClass find(List<String> switches) {
       RecordedDevice first = tables.device(switches.getFirst());
-      // Past its mark, what it held as the span began may have changed since it was decided (W4200).
+      // Past its mark, what it held as the span began may have changed since it was decided
+      // (W4200).
       if (first.indexed != null && first.indexed.coverage().completeThrough() < since) {
         return null;
       }
@@ -168,7 +168,7 @@ final class SwitchClasses {
     }
 
     private @Nullable List<List<Entry>> settled(RecordedDevice device, List<Probe> looks) {
-      
+
       List<List<Entry>> all = new ArrayList<>(looks.size());
       for (Probe look : looks) {
         List<Entry> entries =
@@ -205,7 +205,8 @@ final class SwitchClasses {
   private List<@Nullable List<List<Entry>>> wiredAlike(
       List<RecordedDevice> all, List<Probe> wiring) {
     List<TableIndex.@Nullable Device> copies = new ArrayList<>(all.size());
-    all.forEach(it -> copies.add(it.indexed != null && it.isUnbroken() ? it.indexed.tables() : null));
+    all.forEach(
+        it -> copies.add(it.indexed != null && it.isUnbroken() ? it.indexed.tables() : null));
     TableIndex.Device first = copies.getFirst();
     return first == null
         ? Collections.nCopies(all.size(), null)
@@ -239,6 +240,4 @@ final class SwitchClasses {
       }
     }
   }
-
-  
 }

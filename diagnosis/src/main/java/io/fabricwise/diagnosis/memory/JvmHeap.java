@@ -8,6 +8,8 @@ import java.util.List;
 
 /** This process's heap. */
 final class JvmHeap implements Heap {
+  static final Heap OF_THIS_PROCESS = new JvmHeap();
+
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
   /** The pools for new objects fill up all the time, which is why they take no threshold. */

@@ -161,19 +161,32 @@ final class OtherCopies {
 
   /** Waits only while the node is up, since there is a result already. */
   private Optional<Reply> await(String node, Future<Reply> reply) {
-    long deadline = System.nanoTime() + Gather.LIMIT.toNanos();
+    if (!reply.isDone()) {
+      long sinceNanos = System.nanoTime();
+      PeerWaits.during(() -> awaitWhileUp(node, reply));
+      if (!reply.isDone()) {
+        PeerWaits.onWaitedInVain(sinceNanos);
+      }
+    }
+    return reply.state() == Future.State.SUCCESS
+        ? Optional.of(reply.resultNow())
+        : Optional.empty();
+  }
+
+  private void awaitWhileUp(String node, Future<Reply> reply) {
+    long deadline = System.nanoTime() + PeerWaits.patience().toNanos();
     do {
       try {
-        return Optional.of(reply.get(CHECK_IF_UP_EVERY.toNanos(), TimeUnit.NANOSECONDS));
+        var _ = reply.get(CHECK_IF_UP_EVERY.toNanos(), TimeUnit.NANOSECONDS);
+        return;
       } catch (TimeoutException _) {
         // It may be slow, or paused.
       } catch (ExecutionException _) {
-        break;
+        return;
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         throw new CancellationException("the node is stopping");
       }
     } while (replicas.up().contains(node) && System.nanoTime() - deadline < 0);
-    return Optional.empty();
   }
 }

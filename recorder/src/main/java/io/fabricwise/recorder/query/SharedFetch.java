@@ -56,6 +56,12 @@ final class SharedFetch implements AutoCloseable {
 
   /** Only after {@link #close}, so that no two batches wait for each other. */
   void awaitOthers() {
+    if (!awaited.isEmpty()) {
+      PeerWaits.during(this::awaitEach);
+    }
+  }
+
+  private void awaitEach() {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (CountDownLatch other : awaited) {
       var _ =

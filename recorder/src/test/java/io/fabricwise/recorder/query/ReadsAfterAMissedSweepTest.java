@@ -69,7 +69,8 @@ class ReadsAfterAMissedSweepTest {
     File credential = cluster.credential().toFile();
     var streams = new FakeStreams(List.of("a"), () -> 30 * SECOND, EnumSet.allOf(StreamKind.class));
     var local = new LocalReplica(store.history(streams::now), streams, Runnable::run);
-    var reads = new PeerReadService(local, Runnable::run, store.sweepNews(), () -> 0);
+    var reads =
+        new PeerReadService(local, Runnable::run, Runnable::run, store.sweepNews(), () -> 0);
     Server server =
         Server.builder()
             .https(new InetSocketAddress("127.0.0.1", 0))

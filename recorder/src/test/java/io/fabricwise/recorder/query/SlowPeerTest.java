@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,17 +105,65 @@ class SlowPeerTest {
   @Test
   void aRequestWhoseCheckHasTimedOutMakesOnlyThoseThatItCannotDoWithout() {
     var _ =
-        PeerWaits.reportingTo(
-            () -> () -> {},
-            () -> {
-              PeerWaits.onCheckTimedOut();
-              return cluster.<Object>read(
-                  List.of(COUNTS, ClusterHistory.coverageOf(TOR, 90 * SECOND)));
-            });
+        new PeerWaits(() -> () -> {})
+            .of(
+                () -> {
+                  PeerWaits.onCheckTimedOut();
+                  return cluster.<Object>read(
+                      List.of(COUNTS, ClusterHistory.coverageOf(TOR, 90 * SECOND)));
+                });
 
     assertThat(asked)
         .map(Replica.Request::refresh)
         .containsExactly(Replica.Refresh.NONE, Replica.Refresh.PATIENT);
+  }
+
+  /** C6505's kind: each such round took 4.5 s. */
+  @Test
+  void waitsThatComeToNothingDrawOnOneBudgetAndAnswersStillComeWhenItIsSpent() {
+    Streams streams = new FakeStreams(List.of("asked"), () -> NOW, EnumSet.allOf(StreamKind.class));
+    Replica own = new LocalReplica(store.history(() -> NOW), streams, Runnable::run);
+    var stuck = new AtomicBoolean(true);
+    Replica checking =
+        new Replica() {
+          @Override
+          public CompletableFuture<Reply> fetch(Request request) {
+            return request.refreshes() && stuck.get()
+                ? new CompletableFuture<>()
+                : own.fetch(request);
+          }
+
+          @Override
+          public CompletableFuture<DeviceNames> devices() {
+            return own.devices();
+          }
+        };
+    cluster = new ClusterHistory(streams, _ -> checking);
+
+    Optional<Reason> afterwards =
+        new PeerWaits(() -> () -> {}, Duration.ofMillis(100))
+            .of(
+                () -> {
+                  assertThat(unknown(COUNTS)).contains(Reason.UNREACHABLE);
+                  assertThat(PeerWaits.patience()).isZero();
+                  stuck.set(false);
+                  return unknown(COUNTS);
+                });
+
+    assertThat(afterwards).contains(Reason.UNRECORDED);
+  }
+
+  @Test
+  void aSlowCheckThatIsAnsweredDrawsNothing() {
+    Duration left =
+        new PeerWaits(() -> () -> {})
+            .of(
+                () -> {
+                  assertThat(unknown(COUNTS)).contains(Reason.UNRECORDED);
+                  return PeerWaits.patience();
+                });
+
+    assertThat(left).isEqualTo(Gather.LIMIT);
   }
 
   private Optional<Reason> unknown(Read<?> read) {

@@ -7,10 +7,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * How many questions the cores have room for. A thread that wakes is put on an idle core if there
- * is one. If it then offers that core to others and none takes it, there was. That holds whatever
- * else shares the machine. Full cores alone do no harm, so questions are cut back only once changes
- * feel it. Written by one thread, and read by any.
+ * Whether the machine has a core to spare. A thread that wakes is put on an idle core if there is
+ * one. If it then offers that core to others and none takes it, there was. That holds whatever else
+ * shares the machine. Full cores alone do no harm, so they count only once changes feel it. Written
+ * by one thread, and read by any.
  */
 final class SpareCores {
   private static final long LOOK_EVERY = 5 * MILLISECOND;
@@ -27,16 +27,9 @@ final class SpareCores {
   /** One quiet step, as while another process collects its garbage, would let a whole queue in. */
   private static final int STEPS_IT_STAYS_FULL = 10;
 
-  private final int cores;
   private int looks;
   private int crowded;
-  private volatile int questions;
   private volatile int fullForSteps;
-
-  SpareCores(int cores) {
-    this.cores = cores;
-    questions = cores;
-  }
 
   /** Takes {@link #LOOK_EVERY}, and says whether every core was taken. */
   @SuppressWarnings("ThreadPriorityCheck") // It measures the scheduler, and relies on nothing.
@@ -48,20 +41,13 @@ final class SpareCores {
     return Clocks.SYSTEM.monotonic() - due > PROMPT;
   }
 
-  void onLook(boolean allTaken, int running, long delayMicros) {
+  void onLook(boolean allTaken, long delayMicros) {
     crowded += allTaken ? 1 : 0;
     if (++looks < LOOKS_IN_A_STEP) {
       return;
     }
-    int before = questions;
     boolean full = crowded > MOST_CROWDED && delayMicros > HARMLESS_DELAY;
     fullForSteps = full ? STEPS_IT_STAYS_FULL : Math.max(0, fullForSteps - 1);
-    if (!full) {
-      // Questions also wait for peers and disks, so more than the cores may fit.
-      questions = Math.min(before + 1, Math.max(cores, running + 1));
-    } else if (running > 0) {
-      questions = Math.max(1, Math.min(before, running) * 3 / 4);
-    }
     looks = 0;
     crowded = 0;
   }
@@ -69,9 +55,5 @@ final class SpareCores {
   /** Whether every core has just been taken, and changes felt it. */
   boolean areAllTaken() {
     return fullForSteps > 0;
-  }
-
-  int questions() {
-    return questions;
   }
 }

@@ -9,7 +9,10 @@ public sealed interface Turn {
    *
    * @param pause lends its core to another request, until the result is run
    */
-  record Begin(Runnable end, Supplier<Runnable> pause) implements Turn {}
+  record Begin(Runnable end, Supplier<Runnable> pause) implements Turn {
+    /** Takes no place in any queue. */
+    static final Begin NO_PLACE = new Begin(() -> {}, () -> () -> {});
+  }
 
   /** Nothing has been done for it. */
   record Busy(long retryAfterSeconds) implements Turn {}

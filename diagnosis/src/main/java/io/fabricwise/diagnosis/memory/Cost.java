@@ -8,8 +8,8 @@ import java.util.function.Supplier;
  * question costly. Confined to the question's thread.
  */
 public final class Cost {
-  /** That memory could not answer. A storm's question makes about 60, and 700 at most. */
-  public static final int CHEAP_READS = 1024;
+  /** That memory could not answer. A storm's question makes about 60, and one in a hundred 500. */
+  public static final int CHEAP_READS = 512;
 
   /** Allocated. A storm's question takes 5 to 10 MB, and each is about 3 ms of CPU. */
   static final long CHEAP_BYTES = 48 << 20;
@@ -23,7 +23,7 @@ public final class Cost {
   private boolean told;
 
   /**
-   * @param onCostly is run once at most, in a {@link WorkingMemory#check}, and may wait or throw
+   * @param onCostly is run once at most, in {@link #beforeReads} or {@link WorkingMemory#check}, and may wait or throw
    */
   public Cost(Runnable onCostly) {
     this.onCostly = onCostly;
@@ -34,10 +34,11 @@ public final class Cost {
     return ScopedValue.where(CURRENT, this).call(question::get);
   }
 
-  /** Comes before the reads are made. */
-  public static void addReads(int count) {
+  /** It may wait here, so the caller holds nothing for which other questions wait long. */
+  public static void beforeReads(int count) {
     if (CURRENT.isBound()) {
       CURRENT.get().reads += count;
+      check();
     }
   }
 

@@ -10,16 +10,15 @@ class CostTest {
   private int told;
 
   @Test
-  void aQuestionIsCostlyOnceItHasReadMuch() {
+  void aQuestionIsCostlyBeforeItReadsMuch() {
     ask(
         () -> {
-          Cost.addReads(Cost.CHEAP_READS);
-          WorkingMemory.check();
+          Cost.beforeReads(Cost.CHEAP_READS);
+          assertThat(told).isZero();
           assertThat(Cost.isCheapSoFar()).isTrue();
-          Cost.addReads(1);
+          Cost.beforeReads(1);
+          assertThat(told).isEqualTo(1);
           assertThat(Cost.isCheapSoFar()).isFalse();
-          assertThat(told).as("it may hold a lock until its next check").isZero();
-          WorkingMemory.check();
           WorkingMemory.check();
         });
 

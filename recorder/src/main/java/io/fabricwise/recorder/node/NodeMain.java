@@ -61,7 +61,11 @@ public final class NodeMain {
             NodeMain::crash);
     recorder.start();
     if (hasItsMachine) {
-      RecordingThreads.putAhead();
+      RecordingThreads.putAhead(
+          () -> {
+            Recorder running = recorder.running();
+            return running != null && running.store().isDeferringWork();
+          });
     }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(recorder), "stop"));
     LOG.info("{} is listening at {}", address.name(), address.url());

@@ -11,7 +11,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +22,10 @@ import org.slf4j.LoggerFactory;
  * protocol's needs half of a core or more. A storm of questions leaves every thread less than that,
  * and a replica that has fallen behind costs more to repair than to keep up. See
  * journal/decisions/a-loop-with-slack.md.
+ *
+ * <p>Next come the threads for which questions wait, here or on other nodes. The optimizing
+ * compiler goes last for the length of a burst of questions, which gives it as much work as they
+ * are. See journal/decisions/cheap-questions-first.md.
  */
 final class RecordingThreads {
   private static final Logger LOG = LoggerFactory.getLogger(RecordingThreads.class);
@@ -34,6 +40,14 @@ final class RecordingThreads {
 
   /** Nine times the weight of an ordinary thread. */
   private static final int LESS_NICE = 10;
+
+  /** They do a little for each question, and would each time wait for whole questions' slices. */
+  private static final Pattern SERVING =
+      Pattern.compile("(network-(reads|epoll|nio)|peer-read)-.*");
+
+  private static final Pattern OPTIMIZING = Pattern.compile("C2 Compiler.*");
+
+  private static final Duration ASK_FOR_A_BURST_EVERY = Duration.ofMillis(25);
 
   /** A thread that one of them starts inherits its niceness, until the next look. */
   private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
@@ -54,13 +68,14 @@ final class RecordingThreads {
     this.usual = usual;
   }
 
-  static void putAhead() {
+  /** {@code burst} must hold for a small share of the time at most, or the code would stay slow. */
+  static void putAhead(BooleanSupplier burst) {
     if (Files.isDirectory(THREADS)) {
-      Thread.ofPlatform().daemon().name("niceness").start(RecordingThreads::keepAhead);
+      Thread.ofPlatform().daemon().name("niceness").start(() -> keepAhead(burst));
     }
   }
 
-  private static void keepAhead() {
+  private static void keepAhead(BooleanSupplier burst) {
     try {
       MethodHandle setPriority = setPriority();
       var all =
@@ -68,8 +83,12 @@ final class RecordingThreads {
               THREADS,
               (thread, niceness) -> call(setPriority, thread, niceness) == 0,
               Stat.of(Path.of("/proc/thread-self")).niceness());
-      while (all.look()) {
-        Thread.sleep(LOOK_EVERY);
+      // The first look shows whether a thread that is put behind could be brought back.
+      for (boolean inBurst = false; all.look(inBurst); inBurst = burst.getAsBoolean()) {
+        long end = System.nanoTime() + LOOK_EVERY.toNanos();
+        while (burst.getAsBoolean() == inBurst && System.nanoTime() - end < 0) {
+          Thread.sleep(ASK_FOR_A_BURST_EVERY);
+        }
       }
       LOG.info("Recording has no precedence over questions. To give it that, set LimitNICE=-10");
     } catch (IOException | InterruptedException | RuntimeException | LinkageError failure) {
@@ -78,18 +97,16 @@ final class RecordingThreads {
   }
 
   /** False if the process may not do this. */
-  boolean look() throws IOException {
-    int ahead = Math.max(usual - LESS_NICE, -20);
+  boolean look(boolean inBurst) throws IOException {
     try (DirectoryStream<Path> all = Files.newDirectoryStream(threads)) {
       for (Path thread : all) {
         try {
           Stat stat = Stat.of(thread);
           int number = Integer.parseInt(thread.getFileName().toString());
-          boolean records = NAMES.matcher(stat.name()).matches();
+          int wanted = nicenessFor(stat.name(), inBurst);
           boolean refused =
-              stat.niceness() == (records ? usual : ahead)
-                  && !scheduler.set(number, records ? ahead : usual);
-          if (refused && records && Files.exists(thread)) {
+              stat.niceness() != wanted && isOwn(stat.niceness()) && !scheduler.set(number, wanted);
+          if (refused && wanted < usual && Files.exists(thread)) {
             return false;
           }
         } catch (IOException ended) {
@@ -98,6 +115,25 @@ final class RecordingThreads {
       }
     }
     return true;
+  }
+
+  private int nicenessFor(String name, boolean inBurst) {
+    if (NAMES.matcher(name).matches()) {
+      return usualAnd(-LESS_NICE);
+    } else if (SERVING.matcher(name).matches()) {
+      return usualAnd(-LESS_NICE / 2);
+    }
+    return inBurst && OPTIMIZING.matcher(name).matches() ? usualAnd(LESS_NICE) : usual;
+  }
+
+  /** Any other was set by the operator, or by a library for its own thread. */
+  private boolean isOwn(int niceness) {
+    return IntStream.of(-LESS_NICE, -LESS_NICE / 2, 0, LESS_NICE)
+        .anyMatch(step -> niceness == usualAnd(step));
+  }
+
+  private int usualAnd(int step) {
+    return Math.clamp(usual + step, -20, 19);
   }
 
   private record Stat(String name, int niceness) {

@@ -27,17 +27,35 @@ class RecordingThreadsTest {
 
     assertThat(
             new RecordingThreads(threads, (thread, to) -> changed.put(thread, to) == null, 3)
-                .look())
+                .look(false))
         .isTrue();
 
-    assertThat(changed).isEqualTo(Map.of(1, -7, 3, 3, 6, -7, 7, -7));
+    assertThat(changed).isEqualTo(Map.of(1, -7, 3, 3, 6, -7, 7, -7, 8, -2));
+  }
+
+  @Test
+  void theOptimizingCompilerGoesBehindOnlyInABurst() throws IOException {
+    thread(1, "C2 CompilerThre", 0);
+    thread(2, "C2 CompilerThre", 10);
+    thread(3, "C1 CompilerThre", 0);
+    thread(4, "peer-read-3", 0);
+    thread(5, "peer-bulk-read-", 0);
+    Map<Integer, Integer> changed = new HashMap<>();
+    var all = new RecordingThreads(threads, (thread, to) -> changed.put(thread, to) == null, 0);
+
+    assertThat(all.look(true)).isTrue();
+    assertThat(changed).isEqualTo(Map.of(1, 10, 4, -5));
+
+    changed.clear();
+    assertThat(all.look(false)).isTrue();
+    assertThat(changed).isEqualTo(Map.of(2, 0, 4, -5));
   }
 
   @Test
   void aProcessThatMayNotDoThisStopsTrying() throws IOException {
     thread(1, "streams", 0);
 
-    assertThat(new RecordingThreads(threads, (_, _) -> false, 0).look()).isFalse();
+    assertThat(new RecordingThreads(threads, (_, _) -> false, 0).look(false)).isFalse();
   }
 
   private void thread(int number, String name, int niceness) throws IOException {

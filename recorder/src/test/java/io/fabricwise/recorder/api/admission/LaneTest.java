@@ -113,7 +113,7 @@ class LaneTest {
   @Test
   void oneThatWaitsTooLongIsRefused() {
     List<CompletableFuture<String>> costly = askCostly(2);
-    now += 11 * SECOND;
+    now = 11 * SECOND;
     costlyOnes.tick();
 
     assertThat(costly.getLast().join()).isEqualTo("busy");
@@ -135,8 +135,7 @@ class LaneTest {
   private String costlyAttempt() {
     attempts.incrementAndGet();
     try {
-      Cost.addReads(Cost.CHEAP_READS + 1);
-      WorkingMemory.check();
+      Cost.beforeReads(Cost.CHEAP_READS + 1);
       Uninterruptibles.awaitUninterruptibly(costlyWork);
       return "costly";
     } finally {

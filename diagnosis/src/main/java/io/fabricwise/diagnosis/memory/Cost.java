@@ -23,7 +23,8 @@ public final class Cost {
   private boolean told;
 
   /**
-   * @param onCostly is run once at most, in {@link #beforeReads} or {@link WorkingMemory#check}, and may wait or throw
+   * @param onCostly is run once at most, in {@link #beforeReads} or {@link WorkingMemory#check},
+   *     and may wait or throw
    */
   public Cost(Runnable onCostly) {
     this.onCostly = onCostly;

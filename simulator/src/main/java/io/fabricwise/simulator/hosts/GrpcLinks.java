@@ -81,7 +81,7 @@ final class GrpcLinks implements Hosts.Links {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("sim-revoked").factory());
   private final CompletableFuture<Void> asked = new CompletableFuture<>();
-  private volatile Set<String> revoked = Set.of();
+  private final KnownRevocations revoked;
 
   GrpcLinks(
       ClusterFolder cluster, List<HostAndPort> addresses, int here, UnaryOperator<byte[]> answer)
@@ -94,6 +94,7 @@ final class GrpcLinks implements Hosts.Links {
     this.tls = cluster.tls(Grant::mayWriteAll);
     this.addresses = addresses;
     recorders = ClusterApi.to(cluster);
+    revoked = KnownRevocations.in(cluster.path());
     HostAndPort own = addresses.get(here);
     var credentials =
         TlsServerCredentials.newBuilder()
@@ -138,8 +139,14 @@ final class GrpcLinks implements Hosts.Links {
         .handle((_, _) -> true)
         .completeOnTimeout(false, REPLY_SECONDS, TimeUnit.SECONDS)
         .join();
-    revoked = KnownRevocations.in(cluster.path()).serials();
+    // This reads what other processes have learned, too.
+    var _ = revoked.serials();
     asked.complete(null);
+  }
+
+  @Override
+  public void onAgentsStarted() {
+    var _ = asked.thenRun(timer::shutdown);
   }
 
   private final class Admission implements ServerInterceptor {

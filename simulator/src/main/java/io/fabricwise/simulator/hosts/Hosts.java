@@ -45,6 +45,8 @@ public final class Hosts implements AutoCloseable {
   interface Links extends AutoCloseable {
     CompletableFuture<byte[]> send(int share, byte[] request);
 
+    void onAgentsStarted();
+
     @Override
     void close();
   }
@@ -95,6 +97,14 @@ public final class Hosts implements AutoCloseable {
     var hosts = new Hosts(here, addresses.size());
     hosts.links = new GrpcLinks(cluster, addresses, here, hosts::answer);
     return hosts;
+  }
+
+  /** Recorders tell agents of each revocation, so a share that has some stops asking. */
+  public void onAgentsStarted() {
+    Links open = links;
+    if (open != null) {
+      open.onAgentsStarted();
+    }
   }
 
   public int here() {

@@ -31,6 +31,7 @@ final class Entries {
   private @Nullable Entry first;
   private @Nullable Entry last;
   private int size;
+  private long heldBytes;
 
   Entries(Budget memory) {
     this.memory = memory;
@@ -45,6 +46,7 @@ final class Entries {
     }
     last = entry;
     size++;
+    heldBytes += bytes.length + OVERHEAD;
     memory.add(bytes.length + OVERHEAD);
   }
 
@@ -54,6 +56,10 @@ final class Entries {
 
   int size() {
     return size;
+  }
+
+  long bytes() {
+    return heldBytes;
   }
 
   /** Removes the oldest until no more than {@code kept} remain, and returns their packets. */
@@ -69,6 +75,7 @@ final class Entries {
       entry.next = null;
     }
     last = size == 0 ? null : last;
+    heldBytes -= freed;
     if (freed != 0) {
       memory.add(-freed);
     }

@@ -18,6 +18,15 @@ final class SendLimits {
   static final int IDLE_WINDOW_BYTES = 256 << 10;
   static final int MOST_WINDOW_BYTES = 4 << 20;
 
+  /**
+   * The longest that a node may have a link wait between frames. Marks are then this much older.
+   */
+  static final long MOST_SPACING = 250 * MILLISECOND;
+
+  // A frame with this much costs a node little beside what it holds, and so waits for no spacing.
+  static final int FULL_FRAME_ENTRIES = 64;
+  static final int FULL_FRAME_BYTES = 128 << 10;
+
   /** A stream that keeps being refused sends only this much, until some of it is taken. */
   static final int PROBE_BYTES = 1 << 10;
 
@@ -52,6 +61,7 @@ final class SendLimits {
         LEAST_WINDOW_BYTES < IDLE_WINDOW_BYTES && IDLE_WINDOW_BYTES < MOST_WINDOW_BYTES,
         "windows are in order");
     check(FRAME_BYTES <= MOST_WINDOW_BYTES, "a frame fits a window");
+    check(MOST_SPACING < ROUND_STALE_AFTER / 2, "a spaced link's rounds stay known");
     check(MOST_PATIENCE < GIVE_UP_AFTER, "another node is tried before a frame is given up");
     check(MOST_QUEUE_OF_PACKETS < MOST_QUEUE_OF_COUNTS, "packets give way before counts");
     check(MOST_QUEUE_OF_COUNTS < MOST_QUEUE_OF_CHANGES, "counts give way before changes");

@@ -1,5 +1,6 @@
 package io.fabricwise.adapters.frr;
 
+import java.util.regex.Matcher;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.Drain;
@@ -21,15 +22,17 @@ import org.jspecify.annotations.Nullable;
  * script puts the router's uptime before and after it. Its age is by how much longer those took to
  * come than the quickest.
  *
- * <p>If the IPv6 table changes while it is listed, Linux starts over and skips as many routes as it
- * has sent, which may leave out untouched ones ({@code fib6_dump_table}). Nothing flags that. But
- * the same change makes the script list again at once, so a route that is back in a listing which
- * follows that soon never went.
+ * <p>If an IPv6 route goes while the table is listed, Linux may start over and skip as many routes
+ * as it has sent, which leaves out untouched ones ({@code fib6_dump_table}). So each uptime comes
+ * with the kernel's count of the routes that have gone. If that rose, the same change makes the
+ * script list again, and a route that is back then never went. Earlier scripts send no count, and
+ * only a listing that follows at once is taken for such a one.
  */
 final class ListingFeed {
   private static final Duration IDLE = Duration.ofMillis(50);
-  private static final Pattern UPTIME = Pattern.compile("\\d{1,10}\\.\\d{1,6}");
-  private static final int MAX_UPTIME_BYTES = 20;
+  private static final Pattern STAMP =
+      Pattern.compile("(\\d{1,10}\\.\\d{1,6})(?: (\\p{XDigit}{0,8}))?");
+  private static final int MAX_STAMP_BYTES = 30;
 
   /** Two clocks drift apart by less than one part in this many. */
   private static final int DRIFT = 100;
@@ -40,6 +43,14 @@ final class ListingFeed {
   /** The script pauses for 20 ms between listings, so no more come at once. */
   private static final int MAX_AHEAD = 16;
 
+  /**
+   * While routes keep going, every listing may skip some, and often the same. One that so many more
+   * lack, or all of this long, has gone. It must be recorded before the wait makes a gap.
+   */
+  private static final int MOST_SPOILT = 12;
+
+  private static final long SPOILT_PATIENCE_MICROS = 2 * Times.SECOND;
+
   /** Earlier scripts send no uptimes, and their listings are dated by their arrival. */
   private static final long LONGEST_UNTIMED_WAIT_MICROS = Times.SECOND;
 
@@ -49,8 +60,19 @@ final class ListingFeed {
    */
   record Listing(KernelTable table, long ageMicros, long tookMicros) {}
 
+  /**
+   * @param gone the count of IPv6 routes, as text; null from an earlier script
+   */
+  private record Stamp(long uptime, @Nullable String gone) {}
+
+  private enum Skips {
+    NONE,
+    POSSIBLE,
+    UNTOLD
+  }
+
   /** With the router's uptimes. */
-  private record Timed(KernelTable table, long began, long ended) {}
+  private record Timed(KernelTable table, long began, long ended, Skips skips) {}
 
   private final Drain socket;
   private final DataInputStream in;
@@ -119,17 +141,36 @@ final class ListingFeed {
   /** Nothing says what a connection's first listing should have, so it is always checked. */
   private KernelTable withSkipped(Timed listed) throws IOException {
     KernelTable table = listed.table();
-    for (int i = 0; previous == null ? table.hasIpv6() : table.lacksIpv6Of(previous); i++) {
-      if (i == ahead.size() && !readAhead(AT_ONCE_MICROS - ageOf(listed))) {
+    Skips skips = listed.skips();
+    for (int i = 0; skips != Skips.NONE && mayLackSome(table); i++) {
+      if (!(skips == Skips.POSSIBLE ? awaitAfterSpoilt(listed, i) : comesAtOnce(listed, i))) {
         break;
       }
       Timed later = ahead.get(i);
-      if (later.began() - listed.ended() > AT_ONCE_MICROS) {
-        break;
-      }
       table = table.withSkipped(previous == null ? later.table() : previous, later.table());
+      skips = later.skips();
     }
     return table;
+  }
+
+  private boolean mayLackSome(KernelTable table) {
+    return previous == null ? table.hasIpv6() : table.lacksIpv6Of(previous);
+  }
+
+  /** Whether {@link #ahead} has one at this index that is worth comparing. The first is needed. */
+  private boolean awaitAfterSpoilt(Timed spoilt, int index) throws IOException {
+    long patience = index == 0 ? KernelTables.LONGEST_PAUSE_MICROS : SPOILT_PATIENCE_MICROS;
+    boolean came =
+        index < MOST_SPOILT && (index < ahead.size() || readAhead(patience - ageOf(spoilt)));
+    if (!came && index == 0) {
+      throw new IOException("its kernel's routes stopped coming, which leaves a gap");
+    }
+    return came;
+  }
+
+  private boolean comesAtOnce(Timed listed, int index) throws IOException {
+    return (index < ahead.size() || readAhead(AT_ONCE_MICROS - ageOf(listed)))
+        && ahead.get(index).began() - listed.ended() <= AT_ONCE_MICROS;
   }
 
   private boolean readAhead(long patienceMicros) throws IOException {
@@ -144,11 +185,15 @@ final class ListingFeed {
   }
 
   private Timed readTimed() throws IOException {
-    long began = readUptime();
+    Stamp began = readStamp();
     KernelTable table = KernelTable.read(in);
-    long ended = readUptime();
-    require(ended >= began, "its uptime went backwards");
-    return new Timed(table, began, ended);
+    Stamp ended = readStamp();
+    require(ended.uptime() >= began.uptime(), "its uptime went backwards");
+    Skips skips =
+        began.gone() == null
+            ? Skips.UNTOLD
+            : began.gone().equals(ended.gone()) ? Skips.NONE : Skips.POSSIBLE;
+    return new Timed(table, began.uptime(), ended.uptime(), skips);
   }
 
   private Listing readUntimed() throws IOException {
@@ -165,16 +210,17 @@ final class ListingFeed {
     }
   }
 
-  private long readUptime() throws IOException {
+  private Stamp readStamp() throws IOException {
     StringBuilder text = new StringBuilder();
     for (int next = in.readUnsignedByte();
-        next != '\n' && text.length() < MAX_UPTIME_BYTES;
+        next != '\n' && text.length() < MAX_STAMP_BYTES;
         next = in.readUnsignedByte()) {
       text.append((char) next);
     }
-    require(UPTIME.matcher(text).matches(), "this is not the output of the script in docs/frr.md");
-    long uptime = new BigDecimal(text.toString()).movePointRight(6).longValue();
+    Matcher stamp = STAMP.matcher(text);
+    require(stamp.matches(), "this is not the output of the script in docs/frr.md");
+    long uptime = new BigDecimal(stamp.group(1)).movePointRight(6).longValue();
     offset = Math.min(offset, steadyMicros.getAsLong() - uptime);
-    return uptime;
+    return new Stamp(uptime, stamp.group(2));
   }
 }

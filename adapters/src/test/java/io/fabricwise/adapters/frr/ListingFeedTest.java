@@ -30,7 +30,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ListingFeedTest {
@@ -133,14 +132,40 @@ class ListingFeedTest {
     assertThat(lacking.table().size()).isEqualTo(routes);
   }
 
+  /** A listing during which the kernel counted the removal of an IPv6 route. */
+  private static byte[] spoiltAt(String uptime, byte[]... routes) {
+    return Bytes.concat(
+        (uptime + " 0009\n").getBytes(UTF_8),
+        Frames.wholeListing(routes),
+        (uptime + " 000a\n").getBytes(UTF_8));
+  }
+
   /** The script was held up just after the listing that skipped it. */
   @Test
-  @ExpectedToFail(value = "N9023", withExceptions = AssertionError.class)
   void soWasOneThatIsBackInALateListing() throws IOException {
     byte[] route = discard("2001:db8:1::/64");
-    arrive(0, madeAt("700.00", route));
+    arrive(0, madeAt("700.00 0009", route));
 
-    assertThat(arrive(2, madeAt("701.00"), madeAt("701.40", route)).table().size()).isOne();
+    Listing lacking =
+        arrive(2, spoiltAt("701.00"), spoiltAt("701.40"), madeAt("701.45 000a", route));
+
+    assertThat(lacking.table().size()).isOne();
+  }
+
+  @Test
+  void aListingThatNoRemovalMetIsBelievedAtOnce() throws IOException {
+    byte[] route = discard("2001:db8:1::/64");
+    arrive(0, madeAt("700.00 0009", route));
+
+    assertThat(arrive(2, madeAt("701.00 000a"), madeAt("701.05 000a", route)).table().size())
+        .isZero();
+  }
+
+  @Test
+  void aSpoiltListingThatNoneFollowsIsAGap() throws IOException {
+    arrive(0, madeAt("700.00 0009", discard("2001:db8:1::/64")));
+
+    assertThatThrownBy(() -> arrive(4, spoiltAt("701.00"))).hasMessageContaining("gap");
   }
 
   @Test

@@ -59,6 +59,17 @@ class LateDataTest {
   }
 
   @Test
+  void orEndsTheWindowBeforeThatChangeIfItIsOnlyJustLate() {
+    History late =
+        record(block(39.6, 1)).at(41.6, (device, _) -> device.equals("config") ? 39.5 : 41.6);
+
+    Answer answer = why(late, 1);
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.window().until()).isBefore(instant(39.6));
+  }
+
+  @Test
   void twoFaultsWaitForTheCountsThatMayShowOneToBeIdle() {
     Recording all = record(discard(10, Story.rack(2).upperHalf()), block(15, 2));
     History late =

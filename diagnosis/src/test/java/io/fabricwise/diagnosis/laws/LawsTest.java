@@ -38,7 +38,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What must hold of {@code why} on any history, with no oracle to say what the answer is. {@code
@@ -132,11 +131,12 @@ class LawsTest {
     assertHolds("late data", LawsTest::withLateData);
   }
 
+  /** W7402. */
   @Test
-  @ExpectedToFail(value = "W7402", withExceptions = AssertionError.class)
-  void norDoesItToTheEarlierLossesOfTheseSeeds() {
+  void norDoesItToTheEarlierLossesOrTheBeginningsOfTheseSeeds() {
     assertThat(
-            Stream.of(new Trial(75_600_064), new Trial(75_700_373))
+            LongStream.of(75_600_064, 75_600_257, 75_700_373, 75_800_282, 76_000_098, 76_000_244)
+                .mapToObj(Trial::new)
                 .flatMap(trial -> breaches(trial, LawsTest::withLateData, new AtomicInteger())))
         .isEmpty();
   }

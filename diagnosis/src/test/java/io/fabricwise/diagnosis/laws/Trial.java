@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.laws;
 
+import io.fabricwise.model.history.Reason;
+import io.fabricwise.model.answer.Missing;
 import static io.fabricwise.diagnosis.laws.Recording.instant;
 import static io.fabricwise.diagnosis.laws.Recording.second;
 
@@ -85,9 +87,19 @@ final class Trial {
         && early.loss().ended() == null
         && early.verdict().namesCauses()) {
       Stream.of(one, other).forEach(Trial::leaveOutWhatIsCounted);
+      if (lacksOnlyTheCauseOfSilentLoss(whole)) {
+        Stream.of(one, other)
+            .forEach(it -> ((ObjectNode) it).remove(List.of("complete", "missing")));
+      }
     }
     leaveOutTheUnknown(one, other);
     return difference("", one, other);
+  }
+
+  /** Silent loss that is newer than the fault beside it makes an answer say so. */
+  private static boolean lacksOnlyTheCauseOfSilentLoss(Answer answer) {
+    return answer.context().unexplained() != null
+        && answer.missing().stream().map(Missing::reason).toList().equals(List.of(Reason.UNRECORDED));
   }
 
   private static void leaveOutWhatIsCounted(JsonNode field) {

@@ -1,6 +1,5 @@
 package io.fabricwise.adapters.frr;
 
-import java.util.regex.Matcher;
 import static io.fabricwise.model.Checks.require;
 
 import io.fabricwise.adapters.Drain;
@@ -14,6 +13,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

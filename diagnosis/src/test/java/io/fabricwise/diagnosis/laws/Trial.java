@@ -1,7 +1,5 @@
 package io.fabricwise.diagnosis.laws;
 
-import io.fabricwise.model.history.Reason;
-import io.fabricwise.model.answer.Missing;
 import static io.fabricwise.diagnosis.laws.Recording.instant;
 import static io.fabricwise.diagnosis.laws.Recording.second;
 
@@ -10,9 +8,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.MemoryHistory;
+import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +99,10 @@ final class Trial {
   /** Silent loss that is newer than the fault beside it makes an answer say so. */
   private static boolean lacksOnlyTheCauseOfSilentLoss(Answer answer) {
     return answer.context().unexplained() != null
-        && answer.missing().stream().map(Missing::reason).toList().equals(List.of(Reason.UNRECORDED));
+        && answer.missing().stream()
+            .map(Missing::reason)
+            .toList()
+            .equals(List.of(Reason.UNRECORDED));
   }
 
   private static void leaveOutWhatIsCounted(JsonNode field) {

@@ -1,6 +1,7 @@
 package io.fabricwise.rules.forwarding;
 
 import com.google.common.collect.ImmutableSortedSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -75,8 +76,8 @@ public sealed interface Ports {
       return port;
     }
 
-    AllBut without(int port) {
-      return new AllBut(Stream.concat(ports.stream(), Stream.of(port)).toList());
+    AllBut without(Collection<Integer> more) {
+      return new AllBut(Stream.concat(ports.stream(), more.stream()).toList());
     }
 
     @Override

@@ -38,7 +38,7 @@ CI runs 60 seeds. Three runs of 500 unused seeds each found breaches, which were
 | Confirmed | 1,419 | 0 | 0 |
 
 7,863 of the 8,000 answers from all the data were complete, which is 98.3%. The last column is of those seeds alone, run again.
-**So the law of late data does not yet hold:** see [W7402](../bugs/W7402-late-counts-still-change-remarks.md).
+The last six were mended later: see [W7402](../bugs/W7402-late-counts-still-change-remarks.md).
 
 Of `sim generate`, the first 40 incidents of `checks/seeds` have the same 78 incomplete answers as before. 40 unused seeds from 75900000 have 63 incomplete answers of 1,600. Neither has a wrong one. There was no time for the other 200, or for the random filters.
 

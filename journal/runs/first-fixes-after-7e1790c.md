@@ -55,7 +55,7 @@ The last code, 880a888, then ran on the machine of the work, with nothing else r
 | Acknowledgement, p99, ms | 2,312 | 2,689 | 281 |
 
 In the first, acknowledgements stalled for 3.5 s near second 60, with no fault and idle cores. The disk was sampled only in the other two. Its mean write took 22 to 24 ms during 7e1790c's stall, against a median of 0.4 ms, and at most 5.4 ms in the run that held.
-So the disk is the likely cause of the first stall too, which is not proved. **The ten incomplete answers that were not excused are untraced,** and their report was not kept. The new waits for late data are the first suspect.
+So the disk is the likely cause of the first stall too, which is not proved. The ten incomplete answers that were not excused [lacked the inventory in that stall](../bugs/C8350-way-back-did-not-end-the-window-sooner.md).
 
 `incidents` was not polled in these runs. Its rebuilding of the survey for crossed records was not measured at this load. Instead, a fabric of over 512 prefixes no longer rebuilds for them, and says `too_large`.
 

@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis.incidents;
 
+import org.roaringbitmap.RoaringBitmap;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
@@ -17,14 +20,28 @@ import org.jspecify.annotations.Nullable;
 final class KeptFindings {
   private static final int MOST_PAIRS = 200_000;
 
+  private record Replayed(int pair, Judged judged, int entries) {}
+
   /** One group's pairs. A request whose time is up leaves them for the next to go on from. */
   static final class Group {
     private final Map<Integer, Judged> pairs = new HashMap<>();
+    private final Map<Replayed, RoaringBitmap> stuck = new HashMap<>(0);
     private List<?> standing = List.of();
     private Inquiry.@Nullable Verdicts verdicts;
 
     Judged judged(int pair, IntFunction<Judged> judge) {
       return pairs.computeIfAbsent(pair, judge::apply);
+    }
+
+    /** It must have been judged. */
+    Judged of(int pair) {
+      return requireNonNull(pairs.get(pair));
+    }
+
+    /** The pairs that undoing a pair's causes may not help, for as long as its finding stands. */
+    RoaringBitmap stuck(int pair, int entries, Supplier<RoaringBitmap> replay) {
+      stuck.keySet().removeIf(it -> !it.judged.equals(pairs.get(it.pair)));
+      return stuck.computeIfAbsent(new Replayed(pair, of(pair), entries), _ -> replay.get());
     }
   }
 

@@ -1,0 +1,254 @@
+package io.fabricwise.diagnosis.fabric;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.fabricwise.diagnosis.read.SwitchChange;
+import io.fabricwise.model.Relations;
+import io.fabricwise.model.Tuple;
+import io.fabricwise.model.packet.Outcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Every change that may be a cause of the loss of a destination's packets, from when the first of
+ * them came to a drop. Moves show only the changes that packets meet. These include those which an
+ * earlier drop hides. Not thread-safe.
+ *
+ * <p>A change is a hazard if its switch then drops any of those packets, or sends them on to a kind
+ * of drop that it did not before.
+ */
+public final class Hazards {
+  /** At about 80 bytes each. */
+  private static final int MOST_SPOTS = 1_000_000;
+
+  /** A hazard takes as much memory as so many of its spots. */
+  private static final int SPOTS_IN_ITSELF = 10;
+
+  private final FabricTables fabric;
+  private final Racks racks;
+  private final Walks walks;
+
+  /** By destination, how many of its sources come to a drop, once for each place. */
+  private final long[] losing;
+
+  /** By destination. It rises whenever one of its hazards grows or ends. */
+  private final long[] versions;
+
+  /** By destination, when the last of its hazards was heard that had to be let go. */
+  private final long[] forgotten;
+
+  private final SequencedMap<Wave, Hazard> all = new LinkedHashMap<>();
+  private final ListMultimap<Tuple.Key, Hazard> standing = ArrayListMultimap.create(16, 1);
+
+  /** Those of members, links and ports, which also end when their switch has rerouted. */
+  private final ListMultimap<SwitchTables, Hazard> ofWiring = ArrayListMultimap.create(16, 1);
+
+  private int size;
+
+  Hazards(FabricTables fabric, Walks walks) {
+    this.fabric = fabric;
+    this.walks = walks;
+    racks = fabric.racks;
+    losing = new long[racks.size()];
+    versions = new long[racks.size()];
+    forgotten = new long[racks.size()];
+  }
+
+  /** Those for some destinations that were heard from a time on. */
+  public List<Hazard> since(long time, RoaringBitmap destinations) {
+    return all.values().stream()
+        .filter(it -> it.heard() >= time && RoaringBitmap.intersects(it.destinations, destinations))
+        .toList();
+  }
+
+  /** Whether {@link #since} gives all that there were. */
+  public boolean areKeptSince(long time, RoaringBitmap destinations) {
+    return destinations.stream().allMatch(dst -> forgotten[dst] < time);
+  }
+
+  /** The same for as long as these destinations' hazards are. */
+  public long version(RoaringBitmap destinations) {
+    return destinations.stream().mapToLong(dst -> versions[dst]).sum();
+  }
+
+  void count(List<Move> moves) {
+    for (Move move : moves) {
+      for (int dst : racks.destinations(move.pairs())) {
+        long sources = move.pairs().rangeCardinality(racks.pair(0, dst), racks.pair(0, dst + 1));
+        losing[dst] += move.arrives() ? sources : -sources;
+      }
+    }
+  }
+
+  /** Once the changes have been written, and their moves counted. */
+  void take(
+      List<SwitchChange> changes,
+      Map<Integer, Map<SwitchTables, Reach.Touched>> touched,
+      long time,
+      long heard) {
+    for (SwitchChange change : changes) {
+      SwitchTables at = fabric.named(change.device());
+      Tuple.Key key = change.entry().tuple().key();
+      if (standing.containsKey(key)) {
+        List.copyOf(standing.get(key)).forEach(hazard -> lift(hazard, at, time));
+      }
+    }
+    for (SwitchChange change : changes) {
+      takeEntry(change, heard);
+    }
+    Set<SwitchTables> rewired = new HashSet<>();
+    touched.forEach(
+        (dst, some) ->
+            some.forEach(
+                (at, was) -> {
+                  if (ofWiring.containsKey(at)) {
+                    rewired.add(at);
+                  }
+                  if (losing[dst] > 0 && at.deadBy.isEmpty() && isWorse(at, dst, was)) {
+                    add(was.by(), at, dst, heard);
+                  }
+                }));
+    for (SwitchTables at : rewired) {
+      ofWiring.get(at).removeIf(hazard -> isRerouted(hazard, at, time));
+    }
+    if (size > MOST_SPOTS) {
+      forget(hazard -> size > MOST_SPOTS / 2 && hazard.to() != Hazard.OPEN);
+      forget(_ -> size > MOST_SPOTS * 3 / 4);
+    }
+  }
+
+  /** An entry that alters no way may be a second cause of its switch's drop. */
+  private void takeEntry(SwitchChange change, long heard) {
+    SwitchTables at = fabric.named(change.device());
+    Placed entry = fabric.place(change.entry().tuple());
+    boolean isRoute = entry.key().relation().equals(Relations.ROUTE);
+    IntPredicate endangers =
+        dst -> {
+          boolean matters =
+              losing[dst] > 0 || fabric.runs.rewrittenTo(dst).stream().anyMatch(it -> losing[it] > 0);
+          Way way = matters && at.deadBy.isEmpty() ? fabric.way(at, dst) : null;
+          // A standing filter of some ports would make a hazard of every reroute.
+          return way != null
+              && (!way.turns.isEmpty()
+                  || !way.bySender.isEmpty()
+                  || way.endings.stream().anyMatch(it -> !isRoute || !it.drop().shutsAService()));
+        };
+    for (int dst : entry.ends()) {
+      if (endangers.test(dst)) {
+        add(change, at, dst, heard);
+      }
+    }
+    for (int dst = entry.from(); dst < entry.to(); dst++) {
+      if (endangers.test(dst)) {
+        add(change, at, dst, heard);
+      }
+    }
+  }
+
+  private boolean isWorse(SwitchTables at, int dst, Reach.Touched was) {
+    Way before = was.before();
+    Way after = fabric.way(at, dst);
+    if (!before.endings.containsAll(after.endings)) {
+      return true;
+    } else if (Arrays.stream(after.next).allMatch(before::sendsTo)) {
+      return false;
+    } else if (before.next.length == 0) {
+      // A route that returns is a repair. Where a new pin leads may not show until then.
+      Tuple by = was.by().entry().tuple();
+      return was.by().adds()
+          && by.relation().equals(Relations.ROUTE)
+          && !String.valueOf(by.find("table")).equals("main");
+    }
+    Set<Drop> drops = dropsFrom(IntStream.of(at.number), dst);
+    before.endings.forEach(ending -> drops.remove(ending.drop()));
+    return !drops.isEmpty() && !dropsFrom(Arrays.stream(before.next), dst).containsAll(drops);
+  }
+
+  private Set<Drop> dropsFrom(IntStream switches, int dst) {
+    return switches
+        .mapToObj(number -> walks.now(fabric.switches().get(number), dst))
+        .flatMap(Set::stream)
+        .map(reached -> reached.ending().drop())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private void add(SwitchChange by, SwitchTables at, int dst, long heard) {
+    Hazard hazard = all.get(Wave.of(by));
+    if (hazard == null) {
+      hazard = new Hazard(racks, Wave.of(by), fabric.place(by.entry().tuple()));
+      all.put(hazard.wave, hazard);
+      size += SPOTS_IN_ITSELF;
+    }
+    if (hazard.spots().isEmpty() || hazard.to() != Hazard.OPEN) {
+      standing.put(hazard.entry.key(), hazard);
+    }
+    boolean inTransit =
+        at.ends.isEmpty()
+            || (!at.ends.contains(dst)
+                && at.senders.stream()
+                    .anyMatch(it -> fabric.way(fabric.switches().get(it), dst).sendsTo(at.number)));
+    if (hazard.add(by, at, inTransit, heard)) {
+      size++;
+      if (hazard.entry.dst() == null) {
+        ofWiring.put(at, hazard);
+      }
+    }
+    hazard.destinations.add(dst);
+    versions[dst]++;
+    for (int rewritten : fabric.runs.rewrittenTo(dst)) {
+      hazard.destinations.add(rewritten);
+      versions[rewritten]++;
+    }
+  }
+
+  private void lift(Hazard hazard, SwitchTables at, long time) {
+    if (hazard.lift(at, time) && hazard.to() != Hazard.OPEN) {
+      standing.remove(hazard.entry.key(), hazard);
+      hazard.destinations.forEach((int dst) -> versions[dst]++);
+    }
+  }
+
+  private boolean isRerouted(Hazard hazard, SwitchTables at, long time) {
+    boolean isOver =
+        hazard.heard() < time
+            && hazard.destinations.stream()
+                .mapToObj(dst -> fabric.way(at, dst))
+                .flatMap(way -> way.endings.stream())
+                .noneMatch(ending -> ending.drop().outcome() == Outcome.DEAD_NEXT_HOP);
+    if (isOver) {
+      lift(hazard, at, time);
+    }
+    return isOver;
+  }
+
+  /** One that still stands is kept for as long as any of its destinations loses packets. */
+  void forgetBefore(long time) {
+    forget(
+        hazard ->
+            hazard.heard() < time && hazard.destinations.stream().allMatch(it -> losing[it] == 0));
+  }
+
+  private void forget(Predicate<Hazard> which) {
+    for (Hazard hazard : new ArrayList<>(all.values())) {
+      if (which.test(hazard)) {
+        all.remove(hazard.wave);
+        standing.remove(hazard.entry.key(), hazard);
+        hazard.spots().forEach(spot -> ofWiring.remove(spot.at, hazard));
+        size -= SPOTS_IN_ITSELF + hazard.spots().size();
+        hazard.destinations.forEach(
+            (int dst) -> forgotten[dst] = Math.max(forgotten[dst], hazard.heard()));
+      }
+    }
+  }
+}

@@ -117,6 +117,9 @@ public final class Hazard {
 
   /** The pairs that may meet some of its changes. */
   public RoaringBitmap pairsAt(List<Spot> some) {
+    if (some.isEmpty()) {
+      return new RoaringBitmap();
+    }
     RoaringBitmap sources = RoaringBitmap.bitmapOfRange(0, racks.size());
     if (entry.entry().tuple().find("src") instanceof Prefix src) {
       Racks.Senders senders = racks.senders(AddressSet.of(src));

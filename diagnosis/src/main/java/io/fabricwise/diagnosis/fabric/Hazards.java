@@ -136,7 +136,8 @@ public final class Hazards {
     IntPredicate endangers =
         dst -> {
           boolean matters =
-              losing[dst] > 0 || fabric.runs.rewrittenTo(dst).stream().anyMatch(it -> losing[it] > 0);
+              losing[dst] > 0
+                  || fabric.runs.rewrittenTo(dst).stream().anyMatch(it -> losing[it] > 0);
           Way way = matters && at.deadBy.isEmpty() ? fabric.way(at, dst) : null;
           // A standing filter of some ports would make a hazard of every reroute.
           return way != null

@@ -1,24 +1,22 @@
 package io.fabricwise.diagnosis.incidents;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.SetMultimap;
 import io.fabricwise.diagnosis.fabric.Hazard;
 import io.fabricwise.diagnosis.fabric.Sweep;
 import io.fabricwise.diagnosis.fabric.Wave;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.SwitchChange;
-import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.model.StateRecord;
-import io.fabricwise.model.Tuple;
 import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.History;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,14 +35,11 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>What the tables cannot show is a further line that would keep a changed entry as it is. For a
  * class that has left, its leaving rules that out. For any other, the replay that found its causes
- * must {@linkplain Alike#without take back} each of those entries.
+ * must {@linkplain Replays take back} each of those entries.
  */
 final class Classes {
   /** So many origins are read before the time is looked at again. */
   private static final int SPOTS_AT_ONCE = 8192;
-
-  /** Some of one hazard's changes. */
-  private record Spots(Hazard hazard, List<Hazard.Spot> some) {}
 
   /** A class. */
   static final class Alike {
@@ -52,9 +47,17 @@ final class Classes {
     private final Set<Object> origins;
 
     /** What its suspect's own origin has changed, and has to be taken back. */
-    private final List<Spots> changed;
+    final Map<Hazard, List<Hazard.Spot>> changed;
 
-    private Alike(RoaringBitmap pairs, Set<Object> origins, List<Spots> changed) {
+    /** False if the ration ran out before all origins were read, so that it may be too wide. */
+    final boolean isSure;
+
+    private Alike(
+        RoaringBitmap pairs,
+        Set<Object> origins,
+        Map<Hazard, List<Hazard.Spot>> changed,
+        boolean isSure) {
+      this.isSure = isSure;
       this.pairs = pairs;
       this.origins = origins;
       this.changed = changed;
@@ -71,30 +74,6 @@ final class Classes {
                   it ->
                       it instanceof RootCause.Controller
                           || origins.contains(ChangeOrigins.nameOf(it)));
-    }
-
-    /** They find the entries that an undo has to alter. */
-    List<Probe> looks() {
-      return changed.stream()
-          .flatMap(each -> each.some.stream().map(each.hazard::lookFor))
-          .toList();
-    }
-
-    /** The pairs that may meet an entry which is not among those that an undo alters. */
-    RoaringBitmap without(SetMultimap<String, Tuple.Key> altered) {
-      RoaringBitmap stuck = new RoaringBitmap();
-      for (Spots each : changed) {
-        List<Hazard.Spot> kept =
-            each.some.stream()
-                .filter(it -> !altered.containsEntry(it.by().device(), keyOf(it.by())))
-                .toList();
-        stuck.or(each.hazard.pairsAt(kept));
-      }
-      return stuck;
-    }
-
-    private static Tuple.Key keyOf(SwitchChange change) {
-      return change.entry().tuple().key();
     }
   }
 
@@ -119,10 +98,13 @@ final class Classes {
     private final long until;
     private final BooleanSupplier timeIsUp;
 
-    /** Why some origins could not be read. They are tried again. */
-    final Set<Missing> unread = new HashSet<>();
+    final Ration ration;
 
-    Finder(History history, long until, BooleanSupplier timeIsUp) {
+    /** How often an origin could not be read that may be readable later. */
+    int unread;
+
+    Finder(History history, long until, Ration ration, BooleanSupplier timeIsUp) {
+      this.ration = ration;
       this.history = history;
       this.until = until;
       this.timeIsUp = timeIsUp;
@@ -149,13 +131,15 @@ final class Classes {
         return Optional.empty();
       }
       RoaringBitmap pairs = stay.pairs().clone();
-      List<Spots> changed = new ArrayList<>();
+      Map<Hazard, List<Hazard.Spot>> changed = new LinkedHashMap<>();
+      boolean isSure = true;
       long arrived = suspect.lastArrival(pairs, until);
       for (Hazard hazard : sweep.hazards().since(since, destinations)) {
         if (!mayMatter(hazard, stay, arrived)) {
           continue;
         }
         Sorted own = sort(hazard);
+        isSure &= own.taken == hazard.spots().size();
         pairs.andNot(hazard.pairsAt(own.unknown));
         Multimaps.asMap(own.byOrigin)
             .forEach(
@@ -164,20 +148,16 @@ final class Classes {
                     pairs.andNot(hazard.pairsAt(spots));
                   } else if (stay.lastLeft() == Suspect.OPEN
                       && origin.equals(origins.get(suspect))) {
-                    changed.add(
-                        new Spots(
-                            hazard,
-                            spots.stream().filter(it -> hazard.mayStand(it, until)).toList()));
+                    changed.put(hazard, spots);
                   }
                 });
       }
-      return Optional.of(new Alike(pairs, known, changed));
+      return Optional.of(new Alike(pairs, known, changed, isSure));
     }
 
     /** Causes are those of a loss's last moment, which no transient is among. */
     private boolean mayMatter(Hazard hazard, Suspect.Stay stay, long arrived) {
-      boolean passed =
-          hazard.from() > arrived && hazard.to() - hazard.from() < Durations.TRANSIENT;
+      boolean passed = hazard.from() > arrived && hazard.to() - hazard.from() < Durations.TRANSIENT;
       return hazard.from() <= Math.min(until, stay.lastLeft())
           && hazard.to() >= Math.min(until, stay.firstLeft() - Wave.LENGTH)
           && !(passed && hazard.to() <= until);
@@ -205,6 +185,9 @@ final class Classes {
         }
         List<Hazard.Spot> some =
             spots.subList(own.taken, Math.min(spots.size(), own.taken + SPOTS_AT_ONCE));
+        if (!ration.take(some.size())) {
+          break;
+        }
         put(some, originsOf(some), own);
         own.taken += some.size();
       }
@@ -225,7 +208,7 @@ final class Classes {
       return switch (link) {
         case Ancestry.Link.To(StateRecord origin) -> Optional.of(ChangeOrigins.nameOf(origin));
         case Ancestry.Link.Broken(Missing missing) -> {
-          unread.add(missing);
+          unread += Judged.PASSING.contains(missing.reason()) ? 1 : 0;
           yield Optional.empty();
         }
       };

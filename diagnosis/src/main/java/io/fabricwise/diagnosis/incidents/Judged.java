@@ -18,8 +18,7 @@ record Judged(List<Finding> found, Set<Missing> missing, Inputs inputs, long unt
   /** While its inputs stay as they are, a pair is asked about again at this many times its age. */
   private static final int BACK_OFF = 8;
 
-  private static final Set<Reason> PASSING =
-      Set.of(Reason.IN_FLIGHT, Reason.LAGGING, Reason.UNREACHABLE);
+  static final Set<Reason> PASSING = Set.of(Reason.IN_FLIGHT, Reason.LAGGING, Reason.UNREACHABLE);
 
   /**
    * What the sweep and the counts show of a pair.

@@ -1,8 +1,7 @@
 package io.fabricwise.diagnosis.incidents;
 
-import org.roaringbitmap.RoaringBitmap;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
@@ -20,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class KeptFindings {
   private static final int MOST_PAIRS = 200_000;
 
-  private record Replayed(int pair, Judged judged, int entries) {}
-
   /** One group's pairs. A request whose time is up leaves them for the next to go on from. */
   static final class Group {
     private final Map<Integer, Judged> pairs = new HashMap<>();
-    private final Map<Replayed, RoaringBitmap> stuck = new HashMap<>(0);
+    final Replays replays = new Replays();
+
+    /** When it is to be judged again in any case, since some of that was put off. */
+    long putOffUntil = Long.MAX_VALUE;
+
     private List<?> standing = List.of();
     private Inquiry.@Nullable Verdicts verdicts;
 
@@ -36,12 +37,6 @@ final class KeptFindings {
     /** It must have been judged. */
     Judged of(int pair) {
       return requireNonNull(pairs.get(pair));
-    }
-
-    /** The pairs that undoing a pair's causes may not help, for as long as its finding stands. */
-    RoaringBitmap stuck(int pair, int entries, Supplier<RoaringBitmap> replay) {
-      stuck.keySet().removeIf(it -> !it.judged.equals(pairs.get(it.pair)));
-      return stuck.computeIfAbsent(new Replayed(pair, of(pair), entries), _ -> replay.get());
     }
   }
 
@@ -77,11 +72,12 @@ final class KeptFindings {
                     (moved && !inputs.apply(it.getKey()).equals(it.getValue().inputs()))
                         || inquiry.isAltered(it.getKey(), it.getValue())
                         || (known != null && inquiry.isDue(it.getValue())));
-    if (known != null && !moved && !forgot) {
+    if (known != null && !moved && !forgot && inquiry.now() < group.putOffUntil) {
       return known;
     }
     group.standing = standing;
     group.verdicts = null;
+    group.putOffUntil = Long.MAX_VALUE;
     try {
       Inquiry.Verdicts found = judge.apply(group);
       group.pairs.keySet().retainAll(found.asked());

@@ -194,7 +194,8 @@ class GapsAndFloorsTest {
     ForwardingIndex copy = ForwardingIndex.of(fabric.history, List.of(), 0);
     Deque<Coverage> coverages = new ArrayDeque<>();
     copy.install(
-        trimmed.snapshot(fabric.history.devices(), Integer.MAX_VALUE, (_, each) -> coverages.add(each)),
+        trimmed.snapshot(
+            fabric.history.devices(), Integer.MAX_VALUE, (_, each) -> coverages.add(each)),
         _ -> coverages.remove());
     return copy;
   }

@@ -30,7 +30,7 @@ Against five real recorders, 1,000 agents of six devices sent 14.9 frames a seco
 - A reader of changes no longer sleeps between looks. Small frames gather for a tenth of the spacing, up to 15 ms.
 - While it has a healthy node, an agent spreads its return to another over 32 spacings. A thousand agents had tried a dead node 6,000 times a second; 240 now try 490 times, where 2,900 are computed for before.
 
-The protocol is the same. Agents of 7e1790c take the spacing as 30 ms at most.
+The protocol is the same. Agents of 7e1790c take the spacing as 30 ms at most. 120 of them ran against three new recorders, and 120 new agents against three of 7e1790c. Every change was acknowledged.
 
 **What it costs.** An acknowledgement waits for up to the spacing more: 30 ms with a hundred agents, and 250 from 830. Counts' marks are up to 490 ms old, and were 250.
 

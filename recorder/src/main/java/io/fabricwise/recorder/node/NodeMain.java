@@ -60,13 +60,12 @@ public final class NodeMain {
                     onFailure),
             NodeMain::crash);
     recorder.start();
-    if (hasItsMachine) {
-      RecordingThreads.putAhead(
-          () -> {
-            Recorder running = recorder.running();
-            return running != null && running.store().isDeferringWork();
-          });
-    }
+    RecordingThreads.putAhead(
+        hasItsMachine,
+        () -> {
+          Recorder running = recorder.running();
+          return running != null && running.store().isDeferringWork();
+        });
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(recorder), "stop"));
     LOG.info("{} is listening at {}", address.name(), address.url());
     recorder.awaitStopRequest();

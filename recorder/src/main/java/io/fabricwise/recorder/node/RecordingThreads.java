@@ -61,28 +61,34 @@ final class RecordingThreads {
   private final Path threads;
   private final Niceness scheduler;
   private final int usual;
+  private final boolean hasItsMachine;
 
-  RecordingThreads(Path threads, Niceness scheduler, int usual) {
+  RecordingThreads(Path threads, Niceness scheduler, int usual, boolean hasItsMachine) {
+    this.hasItsMachine = hasItsMachine;
     this.threads = threads;
     this.scheduler = scheduler;
     this.usual = usual;
   }
 
-  /** {@code burst} must hold for a small share of the time at most, or the code would stay slow. */
-  static void putAhead(BooleanSupplier burst) {
+  /**
+   * @param hasItsMachine otherwise recording stays level, since it would push other programs aside
+   * @param burst holds for a small share of the time at most, or the code would stay slow
+   */
+  static void putAhead(boolean hasItsMachine, BooleanSupplier burst) {
     if (Files.isDirectory(THREADS)) {
-      Thread.ofPlatform().daemon().name("niceness").start(() -> keepAhead(burst));
+      Thread.ofPlatform().daemon().name("niceness").start(() -> keepAhead(hasItsMachine, burst));
     }
   }
 
-  private static void keepAhead(BooleanSupplier burst) {
+  private static void keepAhead(boolean hasItsMachine, BooleanSupplier burst) {
     try {
       MethodHandle setPriority = setPriority();
       var all =
           new RecordingThreads(
               THREADS,
               (thread, niceness) -> call(setPriority, thread, niceness) == 0,
-              Stat.of(Path.of("/proc/thread-self")).niceness());
+              Stat.of(Path.of("/proc/thread-self")).niceness(),
+              hasItsMachine);
       // The first look shows whether a thread that is put behind could be brought back.
       for (boolean inBurst = false; all.look(inBurst); inBurst = burst.getAsBoolean()) {
         long end = System.nanoTime() + LOOK_EVERY.toNanos();
@@ -90,7 +96,9 @@ final class RecordingThreads {
           Thread.sleep(ASK_FOR_A_BURST_EVERY);
         }
       }
-      LOG.info("Recording has no precedence over questions. To give it that, set LimitNICE=-10");
+      if (hasItsMachine) {
+        LOG.info("Recording has no precedence over questions. To give it that, set LimitNICE=-10");
+      }
     } catch (IOException | InterruptedException | RuntimeException | LinkageError failure) {
       LOG.warn("Cannot give recording precedence over questions: {}", failure.toString());
     }
@@ -119,7 +127,7 @@ final class RecordingThreads {
 
   private int nicenessFor(String name, boolean inBurst) {
     if (NAMES.matcher(name).matches()) {
-      return usualAnd(-LESS_NICE);
+      return hasItsMachine ? usualAnd(-LESS_NICE) : usual;
     } else if (SERVING.matcher(name).matches()) {
       return usualAnd(-LESS_NICE / 2);
     }

@@ -26,7 +26,7 @@ class RecordingThreadsTest {
     Map<Integer, Integer> changed = new HashMap<>();
 
     assertThat(
-            new RecordingThreads(threads, (thread, to) -> changed.put(thread, to) == null, 3)
+            new RecordingThreads(threads, (thread, to) -> changed.put(thread, to) == null, 3, true)
                 .look(false))
         .isTrue();
 
@@ -34,14 +34,17 @@ class RecordingThreadsTest {
   }
 
   @Test
-  void theOptimizingCompilerGoesBehindOnlyInABurst() throws IOException {
+  void onASharedMachineRecordingStaysLevelAndTheCompilerGoesBehindOnlyInABurst()
+      throws IOException {
     thread(1, "C2 CompilerThre", 0);
     thread(2, "C2 CompilerThre", 10);
     thread(3, "C1 CompilerThre", 0);
     thread(4, "peer-read-3", 0);
     thread(5, "peer-bulk-read-", 0);
+    thread(6, "streams", 0);
     Map<Integer, Integer> changed = new HashMap<>();
-    var all = new RecordingThreads(threads, (thread, to) -> changed.put(thread, to) == null, 0);
+    var all =
+        new RecordingThreads(threads, (thread, to) -> changed.put(thread, to) == null, 0, false);
 
     assertThat(all.look(true)).isTrue();
     assertThat(changed).isEqualTo(Map.of(1, 10, 4, -5));
@@ -55,7 +58,7 @@ class RecordingThreadsTest {
   void aProcessThatMayNotDoThisStopsTrying() throws IOException {
     thread(1, "streams", 0);
 
-    assertThat(new RecordingThreads(threads, (_, _) -> false, 0).look(false)).isFalse();
+    assertThat(new RecordingThreads(threads, (_, _) -> false, 0, true).look(false)).isFalse();
   }
 
   private void thread(int number, String name, int niceness) throws IOException {

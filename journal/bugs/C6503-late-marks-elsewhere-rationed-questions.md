@@ -6,6 +6,8 @@
 
 **Fix.** The rationing is deleted. Questions that are in fact costly [have their own queue](../decisions/cheap-questions-first.md). Questions give way only to what recording itself feels: once no core is idle and changes are 250 ms late, they keep half of the cores.
 
+With the same load none of the 1,350 is refused, and they wait as long as with the sender on time.
+
 **Test.** `AdmissionTest.questionsAreCutBackOnlyWhileFullCoresDelayChangesAndNeverBelowHalf`. Admission is no longer told of marks at all.
 
 **Cost.** On a full machine, a flood of cheap questions now keeps half of a node's cores, where it was cut to a quarter of one for each credential.

@@ -20,6 +20,7 @@ public final class Cost {
   private final Runnable onCostly;
   private final long allocatedBefore;
   private long reads;
+  private boolean crowdedOut;
   private boolean told;
 
   /**
@@ -54,8 +55,18 @@ public final class Cost {
     }
   }
 
+  /** For one that is to wait until the heap has room for it. */
+  static void onCrowdedOut() {
+    if (CURRENT.isBound()) {
+      CURRENT.get().crowdedOut = true;
+      check();
+    }
+  }
+
   private boolean isCheap() {
-    return reads <= CHEAP_READS && heap.allocatedBytes() - allocatedBefore <= CHEAP_BYTES;
+    return !crowdedOut
+        && reads <= CHEAP_READS
+        && heap.allocatedBytes() - allocatedBefore <= CHEAP_BYTES;
   }
 
   private void tellIfCostly() {

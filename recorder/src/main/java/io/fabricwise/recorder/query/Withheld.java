@@ -132,7 +132,8 @@ public final class Withheld {
         if (held == null || held.nanosToWait() <= 0 || shown.equals(found)) {
           return shown;
         }
-        awaitAnother(held);
+        Hold awaited = held;
+        PeerWaits.during(() -> awaitAnother(awaited));
       }
     }
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class LaneTest {
   private volatile long now;
   private volatile double fullness;
+  private final AtomicLong allocated = new AtomicLong();
   private final Admission cheapOnes = oneAtOnce(Work.QUESTIONS);
   private final Admission costlyOnes = oneAtOnce(Work.COSTLY_QUESTIONS);
   private final Semaphore provedCostly = new Semaphore(0);
@@ -50,7 +52,7 @@ class LaneTest {
 
             @Override
             public long allocatedBytes() {
-              return 0;
+              return allocated.get();
             }
 
             @Override
@@ -108,6 +110,23 @@ class LaneTest {
 
     assertThat(costly).map(CompletableFuture::join).containsOnly("costly");
     assertThat(attempts).hasValue(5);
+  }
+
+  @Test
+  void oneThatNeedsATightHeapToItselfHoldsUpNoCheapOne() {
+    fullness = 0.8;
+    CompletableFuture<String> large =
+        ask(
+            () -> {
+              allocated.addAndGet(16 << 20);
+              WorkingMemory.check();
+              Uninterruptibles.awaitUninterruptibly(costlyWork);
+              return "large";
+            });
+
+    assertThat(ask(() -> "cheap").join()).isEqualTo("cheap");
+    costlyWork.countDown();
+    assertThat(large.join()).isEqualTo("large");
   }
 
   @Test

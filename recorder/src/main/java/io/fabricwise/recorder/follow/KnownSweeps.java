@@ -119,14 +119,14 @@ public final class KnownSweeps {
   private Coverage show(String device, Coverage told, @Nullable Sweep last, long now) {
     Sweep by = last != null && last.appliesTo(told) ? last : null;
     long floor = by == null ? told.expiredBefore() : by.taken().floor();
-    if (floor == 0) {
+    Shown known = floor == 0 ? null : shown.get(device);
+    if (floor == 0 || (known != null && by == null && floor < known.floor())) {
       return told;
     }
     Forgotten own = told.forgotten();
-    Shown known = shown.get(device);
     if (known == null
         || known.floor() != floor
-        || !((known.told() == own && known.raisedBy() == by)
+        || !((known.raisedBy() == by && known.told().isAlike(own))
             || ((by == null || known.raisedBy() == by) && known.shown().isAlike(own)))) {
       Forgotten all = by == null ? own : own.plus(by.taken().forgotten()).plus(Forgotten.DATED);
       if (known != null && known.floor() == floor && known.shown().isAlike(all)) {

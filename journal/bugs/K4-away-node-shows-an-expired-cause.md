@@ -38,3 +38,14 @@ Checked again against the code. A record that a cut-off node shows is the one th
 A budget's removal moves the floor, so an answer says `expired`; the only other course is to refuse new packets. Both are now in docs/limits.md, and the two tests stay to show the first.
 
 Hiding old records on any cut-off node was weighed again, and left: the last node's export would then lack every old entry that is still live. [The lease](K21-cut-off-node-serves-the-revoked.md) bounds what is left to a sweep that ends within 5 s of the cut, or 30 s for an admin.
+
+## The third fix
+
+The lease can be waited out on the other side. No sweep begins without a node until the leader has seen it away for 30 s, by when it shows no records to anyone. A node that drops out later fails the sweep, or is already withholding. Nothing is hidden, so the last survivor loses nothing.
+
+**Test.** `SweepFaultsTest.noSweepBeginsWithoutANodeUntilItsLeaseIsOver`.
+
+**Cost.** A sweep that falls due within 30 s of a node's loss is put off, by an hour at most.
+
+**Still open.** The wait is no longer than an eighth of the stay, which is the rest between two sweeps, so it falls short if that is under four minutes. The two tests that are expected to fail have a stay of 0. The whole wait was weighed there too:
+it would add 30 s to each of about ten tests on real nodes, and the outside check would have to keep each node away that much longer. A node of a cluster of two has no lease. And a node that comes back during a mark, and is cut off again before its end, is not waited for.

@@ -149,11 +149,12 @@ public record Forgotten(
   /** Whether it is equal but for the times of the sweeps, which are each replica's own. */
   @SuppressWarnings("ReferenceEquality") // Reads from memory share one.
   public boolean isAlike(Forgotten other) {
-    return this == other || (unlisted == other.unlisted
-        && dated == other.dated
-        && ranges.equals(other.ranges)
-        && spent.equals(other.spent)
-        && spared.equals(other.spared));
+    return this == other
+        || (unlisted == other.unlisted
+            && dated == other.dated
+            && ranges.equals(other.ranges)
+            && spent.equals(other.spent)
+            && spared.equals(other.spared));
   }
 
   /** Whether a sweep from this time on may have left no trace of a removal. */

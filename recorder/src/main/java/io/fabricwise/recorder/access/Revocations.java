@@ -59,7 +59,7 @@ public final class Revocations implements AutoCloseable {
   static final Duration READERS_LEASE = Duration.ofSeconds(5);
 
   /** An admin must be able to ask and export while the other nodes restart. */
-  static final Duration ADMINS_LEASE = Duration.ofSeconds(30);
+  public static final Duration ADMINS_LEASE = Duration.ofSeconds(30);
 
   private static final Duration RENEW_AFTER = Duration.ofSeconds(3);
 

@@ -62,10 +62,12 @@ final class Nodes {
 
   private final Transport transport;
   private final Streams streams;
+  final Absences absences;
 
   Nodes(Transport transport, Streams streams) {
     this.transport = transport;
     this.streams = streams;
+    absences = new Absences(streams);
   }
 
   String self() {

@@ -1,6 +1,8 @@
 package io.fabricwise.recorder.upkeep;
 
 import io.fabricwise.model.Times;
+import io.fabricwise.recorder.access.Revocations;
+import java.util.concurrent.TimeUnit;
 
 /** How long changes are kept, and so how long the leader rests between two sweeps. */
 record SweepPace(long ageMicros, long stayMicros) {
@@ -11,6 +13,13 @@ record SweepPace(long ageMicros, long stayMicros) {
 
   long leastRestMicros() {
     return Math.max(Times.SECOND, stayMicros / 8);
+  }
+
+  /**
+   * How long a node must have been away: its longest lease, unless that would cost several sweeps.
+   */
+  long absenceMicros() {
+    return Math.min(TimeUnit.MICROSECONDS.convert(Revocations.ADMINS_LEASE), stayMicros / 8);
   }
 
   /**

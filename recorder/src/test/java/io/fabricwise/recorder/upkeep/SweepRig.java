@@ -113,6 +113,12 @@ final class SweepRig implements AutoCloseable {
       }
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the test's thread sets the time.
+    void waitOutAbsences() {
+      peers.absences.note();
+      now += Times.MINUTE;
+    }
+
     void leadSweep() throws IOException, InterruptedException {
       var _ = leadSweepAfter(0);
     }

@@ -31,12 +31,16 @@ import java.util.function.IntFunction;
 
 /**
  * Each node lets counts and packets go by its own budget, so one replica's {@code expired} speaks
- * for that replica alone. This asks all that are up before a question is told so.
+ * for that replica alone. This asks all that are up before a question is told so, unless the
+ * replica has all that any node is set to keep.
  */
 final class OtherCopies {
   private static final Duration CHECK_IF_UP_EVERY = Duration.ofMillis(50);
 
   private final Replicas replicas;
+
+  /** No node's age for counts or packets exceeds this. 0 until it is known. */
+  volatile long longestAge;
 
   /** One read of a batch, and a node that holds its device. */
   private record Copy(int place, String node) {}
@@ -46,11 +50,12 @@ final class OtherCopies {
   }
 
   /** Replaces each result that reaches into what has expired by that of the fullest copy. */
-  void improve(List<? extends Read<?>> reads, Result<?>[] results) {
+  void improve(List<? extends Read<?>> reads, Result<?>[] results, long now) {
     List<Copy> copies = new ArrayList<>();
     for (int i = 0; i < results.length; i++) {
       Read<?> read = reads.get(i);
-      if (read.stream() != StreamKind.STATE && expiredMicros(read, results[i].coverage()) > 0) {
+      if (read.stream() != StreamKind.STATE
+          && mayBeKeptElsewhere(read, results[i].coverage(), now)) {
         for (String node : holdersUp(read.device())) {
           copies.add(new Copy(i, node));
         }
@@ -76,15 +81,39 @@ final class OtherCopies {
             fullest.put(copy.place(), copy);
           }
         });
-    ask(
-        List.copyOf(fullest.values()),
-        reads::get,
-        Refresh.PATIENT,
-        (copy, other) -> {
-          if (isBetter(reads.get(copy.place()), other, results[copy.place()].coverage())) {
-            results[copy.place()] = other;
-          }
-        });
+    // A check is work for the threads that carry ingest, and seldom adds anything.
+    for (Refresh refresh : List.of(Refresh.NONE, Refresh.PATIENT)) {
+      ask(
+          List.copyOf(fullest.values()),
+          reads::get,
+          refresh,
+          (copy, other) -> {
+            Coverage atHand = results[copy.place()].coverage();
+            if (isBetter(reads.get(copy.place()), other, atHand)
+                && (refresh != Refresh.NONE || hasNoOtherGaps(other.coverage(), atHand))) {
+              results[copy.place()] = other;
+              fullest.remove(copy.place());
+            }
+          });
+    }
+  }
+
+  /**
+   * Replicas apply the age in their own time, so one is nearly always a few seconds fuller. A floor
+   * that is far older than the age was set by something else, as when old history is over a budget.
+   */
+  private boolean mayBeKeptElsewhere(Read<?> read, Coverage coverage, long now) {
+    long floor = coverage.expiredBefore();
+    long age = longestAge;
+    boolean isByAge = now - floor >= age && (now - floor) / 2 < age;
+    return expiredMicros(
+            isByAge ? Math.max(floor, read.since()) : read.since(), read.until(), coverage)
+        > 0;
+  }
+
+  private static boolean hasNoOtherGaps(Coverage other, Coverage atHand) {
+    return other.holes().stream()
+        .allMatch(hole -> hole.reason() == Reason.EXPIRED || atHand.holes().contains(hole));
   }
 
   /** For a packet that one replica has called expired. */
@@ -115,12 +144,15 @@ final class OtherCopies {
   }
 
   private static long expiredMicros(Read<?> read, Coverage coverage) {
-    long since = Math.max(read.since(), coverage.began());
+    return expiredMicros(read.since(), read.until(), coverage);
+  }
+
+  private static long expiredMicros(long from, long until, Coverage coverage) {
+    long since = Math.max(from, coverage.began());
     long total = 0;
     for (Coverage.Hole hole : coverage.holes()) {
-      if (hole.reason() == Reason.EXPIRED && hole.from() <= read.until() && since < hole.to()) {
-        total +=
-            Math.max(0, Math.min(hole.to() - 1, read.until()) + 1 - Math.max(hole.from(), since));
+      if (hole.reason() == Reason.EXPIRED && hole.from() <= until && since < hole.to()) {
+        total += Math.max(0, Math.min(hole.to() - 1, until) + 1 - Math.max(hole.from(), since));
       }
     }
     return total;
@@ -132,6 +164,14 @@ final class OtherCopies {
       IntFunction<Read<?>> readAt,
       Refresh refresh,
       BiConsumer<Copy, Result<?>> take) {
+    if (copies.isEmpty()) {
+      return;
+    }
+    RoundEvent event = new RoundEvent();
+    event.begin();
+    event.checked = refresh != Refresh.NONE;
+    event.reads = copies.size();
+    event.first = "other copies";
     Map<String, List<Copy>> byNode = new TreeMap<>();
     copies.forEach(copy -> byNode.computeIfAbsent(copy.node(), _ -> new ArrayList<>()).add(copy));
     Function<List<Copy>, Request> request =
@@ -157,6 +197,8 @@ final class OtherCopies {
                               results.results().stream(),
                               take)));
     }
+    event.peersAsked = byNode.size() - (byNode.containsKey(replicas.self()) ? 1 : 0);
+    event.commit();
   }
 
   /** Waits only while the node is up, since there is a result already. */

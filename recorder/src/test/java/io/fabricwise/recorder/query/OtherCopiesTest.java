@@ -3,6 +3,7 @@ package io.fabricwise.recorder.query;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.fabricwise.diagnosis.read.StableExpiry;
 import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
@@ -21,6 +22,7 @@ import io.fabricwise.recorder.streams.Streams;
 import io.fabricwise.recorder.streams.simulation.Batches;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +38,7 @@ class OtherCopiesTest {
   private static final Read.Packets OLD = new Read.Packets(TOR, PAIR, 5 * SECOND, 25 * SECOND, 99);
   private static final PacketId FIRST = new PacketId(TOR, 1, 1, 0);
 
+  private final List<Replica.Refresh> askedOfTheOther = new ArrayList<>();
   private Store first;
   private Store other;
 
@@ -79,6 +82,33 @@ class OtherCopiesTest {
     assertHaveExpired(cluster(true));
   }
 
+  /** C8150. */
+  @Test
+  void noOtherIsAskedForWhatIsPastEveryNodesAge() {
+    ClusterHistory cluster = cluster(true);
+    long kept = NOW - first.history(() -> NOW).read(OLD).coverage().expiredBefore();
+    cluster.noteLongestAge(kept);
+
+    assertThat(cluster.read(OLD).coverage().unknownDuring(OLD.since(), OLD.until()))
+        .contains(Reason.EXPIRED);
+    assertThat(askedOfTheOther).isEmpty();
+
+    for (long age : List.of(kept + 1, kept / 2)) {
+      cluster.noteLongestAge(age);
+      assertIsWhole(cluster.read(OLD));
+    }
+  }
+
+  /** C8150. */
+  @Test
+  void aFullerCopyThatVouchesForAsMuchIsReadWithoutACheck() {
+    other.history(() -> NOW).beginGapCheck(TOR).run();
+
+    assertIsWhole(cluster(true).read(OLD));
+
+    assertThat(askedOfTheOther).containsExactly(Replica.Refresh.NONE, Replica.Refresh.NONE);
+  }
+
   private void assertIsWhole(Result<Packet> result) {
     assertThat(result.coverage().unknownDuring(OLD.since(), OLD.until())).isEmpty();
     assertThat(result.items()).isNotEmpty().isEqualTo(other.history(() -> NOW).read(OLD).items());
@@ -94,7 +124,16 @@ class OtherCopiesTest {
     Streams streams =
         new FakeStreams(List.of("first", "other"), () -> NOW, EnumSet.allOf(StreamKind.class));
     Replica own = new LocalReplica(first.history(() -> NOW), streams, Runnable::run);
-    Replica peer = new LocalReplica(other.history(() -> NOW), streams, Runnable::run);
+    Replica stored = new LocalReplica(other.history(() -> NOW), streams, Runnable::run);
+    Replica peer =
+        Reflection.newProxy(
+            Replica.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("fetch")) {
+                askedOfTheOther.add(((Replica.Request) arguments[0]).refresh());
+              }
+              return method.invoke(stored, arguments);
+            });
     return new ClusterHistory(
         streams, name -> name.equals("first") ? own : otherAnswers ? peer : Replica.GONE);
   }

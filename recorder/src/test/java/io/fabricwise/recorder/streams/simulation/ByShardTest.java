@@ -106,6 +106,29 @@ class ByShardTest extends Story {
         .isTrue();
   }
 
+  /** C8203. Other shards' moves make the maps of a real drain. */
+  @Test
+  void aBusyNodeCopiesAShardWhileTheMapKeepsChanging() {
+    Machine d = fourthNode();
+    String moving = deviceWhoseShard(shard -> !shard.involves(d.name));
+    IntStream.rangeClosed(1, 200).forEach(seq -> save(a, packets(moving, seq)));
+    cluster.network.filter =
+        (from, to, message) -> {
+          if (to.equals(d.name) && message.hasCopies()) {
+            long wait = time.between(200 * MILLISECOND, 400 * MILLISECOND);
+            time.after(wait, () -> d.inProcess(node -> node.receive(from, message)));
+            return null;
+          }
+          return message;
+        };
+    changes.tamper = next -> cluster.map.next(next.members(), next.shards());
+
+    changes.drain(c);
+    await(() -> shardOf(moving).involves(d.name));
+
+    assertThat(time.runUntil(() -> isHandedOver(moving), 10 * SECOND, MILLISECOND)).isTrue();
+  }
+
   /** C6505. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

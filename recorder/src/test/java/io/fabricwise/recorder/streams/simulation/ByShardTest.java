@@ -3,6 +3,7 @@ package io.fabricwise.recorder.streams.simulation;
 import static io.fabricwise.model.Times.MILLISECOND;
 import static io.fabricwise.model.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.fabricwise.model.ClusterMap;
 import io.fabricwise.model.StreamId;
@@ -104,6 +105,22 @@ class ByShardTest extends Story {
 
     assertThat(time.runUntil(() -> !shardOf(moving).involves(c.name), 8 * SECOND, MILLISECOND))
         .isTrue();
+  }
+
+  /** C8204. */
+  @Test
+  void aShardIsNotCopiedFromSeveralPeersAtOnce() {
+    Machine d = fourthNode();
+    String moving = deviceWhoseShard(shard -> !shard.involves(d.name));
+    IntStream.rangeClosed(1, 200).forEach(seq -> save(a, packets(moving, seq)));
+    cluster.network.latency = 20 * MILLISECOND;
+    long before = d.node().gauges().copiedBytes();
+
+    changes.drain(c);
+    await(() -> !shardOf(moving).involves(c.name));
+
+    assertThat(d.node().gauges().copiedBytes() - before)
+        .isCloseTo(200L * packets(moving, 1).build().getSerializedSize(), withinPercentage(10));
   }
 
   /** C8203. Other shards' moves make the maps of a real drain. */

@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.incidents;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
@@ -20,11 +22,21 @@ final class KeptFindings {
   /** One group's pairs. A request whose time is up leaves them for the next to go on from. */
   static final class Group {
     private final Map<Integer, Judged> pairs = new HashMap<>();
+    final Replays replays = new Replays();
+
+    /** When it is to be judged again in any case, since some of that was put off. */
+    long putOffUntil = Long.MAX_VALUE;
+
     private List<?> standing = List.of();
     private Inquiry.@Nullable Verdicts verdicts;
 
     Judged judged(int pair, IntFunction<Judged> judge) {
       return pairs.computeIfAbsent(pair, judge::apply);
+    }
+
+    /** It must have been judged. */
+    Judged of(int pair) {
+      return requireNonNull(pairs.get(pair));
     }
   }
 
@@ -60,11 +72,12 @@ final class KeptFindings {
                     (moved && !inputs.apply(it.getKey()).equals(it.getValue().inputs()))
                         || inquiry.isAltered(it.getKey(), it.getValue())
                         || (known != null && inquiry.isDue(it.getValue())));
-    if (known != null && !moved && !forgot) {
+    if (known != null && !moved && !forgot && inquiry.now() < group.putOffUntil) {
       return known;
     }
     group.standing = standing;
     group.verdicts = null;
+    group.putOffUntil = Long.MAX_VALUE;
     try {
       Inquiry.Verdicts found = judge.apply(group);
       group.pairs.keySet().retainAll(found.asked());

@@ -235,3 +235,7 @@ The slowest 1% were all in the storms at 80 and 118 s, behind other questions. I
 3. **A storm's question** takes 21 to 35 ms of CPU, and 350 come in a second. Its askers have different sources, and share no search.
 4. **The compilers** take 2 to 3.6 cores for the whole run. [Compiling sooner](../decisions/cold-code.md) made questions cheaper on 32 shared cores; on a node's own 8 its cost was not measured alone.
 5. **Each agent's cost.** [A thousand machines](a-thousand-machines.md) failed at a quarter of the load.
+
+## e7ffd55b: full size on five recorders
+
+The question, written before the run: after the fixes since 7e1790c, what do the slowest 1% of questions wait for at the full load, what does a question's CPU go to, and why is the simulator late? One machine cannot offer that load, so it takes five recorders and six simulator hosts of 8 cores.

@@ -7,8 +7,8 @@ import java.util.OptionalDouble;
 /**
  * What a run must show to pass.
  *
- * @param waitMillis limits by {@code p50}, {@code p99}, {@code p99_one_down}, {@code p99_first} and
- *     {@code max}
+ * @param waitMillis limits by {@code p50}, {@code p99}, {@code p99_one_down}, {@code p99_first},
+ *     {@code p99_worst_minute} and {@code max}
  * @param excused spans that are exempt from the recorded share and the waits
  * @param report names of further figures to print
  */

@@ -63,5 +63,6 @@ public record Question(
       boolean allowExpired,
       boolean allowBeganUnknown) {
     public static final Leeway NONE = new Leeway(Names.NONE, Names.NONE, false, false, false);
+    public static final Leeway EXPIRED = new Leeway(Names.NONE, Names.NONE, false, true, false);
   }
 }

@@ -9,8 +9,10 @@ public record QuestionLoad(
     Span between,
     double faultyShare,
     double defaultWindowShare,
+    double longWindowShare,
     List<Storm> storms) {
-  public static final QuestionLoad NONE = new QuestionLoad(1, 0, new Span(0, 0), 0, 0, List.of());
+  public static final QuestionLoad NONE =
+      new QuestionLoad(1, 0, new Span(0, 0), 0, 0, 0, List.of());
 
   /** Many questions at once about different pairs that one incident hits. */
   public record Storm(double at, int questions, double overSeconds, String incident) {}

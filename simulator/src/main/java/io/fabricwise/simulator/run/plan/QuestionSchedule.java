@@ -50,7 +50,8 @@ final class QuestionSchedule {
     double at = Math.max(0, load.between().from());
     double end = Math.min(load.between().to(), scenario.durationSeconds());
     while (load.perSecond() > 0 && (at += random.nextExponential() / load.perSecond()) < end) {
-      List<Extra> old = askableAt(at, extras);
+      boolean isLong = load.longWindowShare() > 0 && random.nextDouble() < load.longWindowShare();
+      List<Extra> old = askableAt(at, extras, isLong);
       if (random.nextDouble() < load.faultyShare() && !old.isEmpty()) {
         Extra extra = old.get(random.nextInt(old.size()));
         // Windows differ a little, so that no answer can be served from a cache of answers.
@@ -62,9 +63,10 @@ final class QuestionSchedule {
             window,
             Optional.of(extra.truth()),
             ids(extra.incident()),
-            window);
+            window,
+            isLong);
       } else {
-        addHealthy(at, pairs);
+        addHealthy(at, pairs, isLong);
       }
     }
     load.storms().forEach(this::addStorm);
@@ -72,20 +74,27 @@ final class QuestionSchedule {
     return List.copyOf(schedule);
   }
 
-  private List<Extra> askableAt(double at, List<Extra> extras) {
+  private List<Extra> askableAt(double at, List<Extra> extras, boolean evenExpired) {
     return extras.stream()
         .filter(extra -> extra.at() <= at - FAULT_AGE_SECONDS)
-        .filter(extra -> scenario.keeps(extra.at() - FAULT_AGE_SECONDS, at))
+        .filter(extra -> evenExpired || scenario.keeps(extra.at() - FAULT_AGE_SECONDS, at))
         .toList();
   }
 
-  private void addHealthy(double at, ActivePairs pairs) {
+  private void addHealthy(double at, ActivePairs pairs, boolean isLong) {
     var window = new Span(at - HEALTHY_WINDOW_SECONDS, at);
     for (int tried = 1; ; tried++) {
       RackPair pair = pairs.any(at, random);
       boolean healthy = footprints.healthy(pair.src(), pair.dst());
       if (healthy || tried == PAIRS_TRIED) {
-        add(at, pair, window, Optional.of(Truth.NO_FAULT).filter(_ -> healthy), List.of(), window);
+        add(
+            at,
+            pair,
+            window,
+            Optional.of(Truth.NO_FAULT).filter(_ -> healthy),
+            List.of(),
+            window,
+            isLong);
         return;
       }
     }
@@ -138,7 +147,8 @@ final class QuestionSchedule {
           window,
           truth,
           ids(incident),
-          model.about());
+          model.about(),
+          false);
     }
   }
 
@@ -152,19 +162,28 @@ final class QuestionSchedule {
       Span window,
       Optional<Truth> truth,
       List<String> changes,
-      Span truthWindow) {
+      Span truthWindow,
+      boolean isLong) {
     double share = scenario.questionLoad().defaultWindowShare();
-    boolean givesWindow = share == 0 || random.nextDouble() >= share;
+    boolean givesWindow = isLong || share == 0 || random.nextDouble() >= share;
+    Span about =
+        isLong
+            ? new Span(-scenario.historySeconds(), at)
+            : givesWindow ? window : new Span(at - Asking.DEFAULT_WINDOW_SECONDS, at);
+    // A fault that began within the age needs nothing older, however long the window is.
+    boolean needsExpired =
+        !scenario.keeps(about.from(), at)
+            && (changes.isEmpty() || !scenario.keeps(truthWindow.from(), at));
     var question =
         new Question(
             "load#" + schedule.size(),
             at,
             pair.src(),
             pair.dst(),
-            givesWindow ? window : new Span(at - Asking.DEFAULT_WINDOW_SECONDS, at),
+            about,
             OptionalDouble.empty(),
             truth,
-            Question.Leeway.NONE);
+            needsExpired ? Question.Leeway.EXPIRED : Question.Leeway.NONE);
     schedule.add(new Asking(question, Asking.Origin.LOAD, givesWindow, changes, truthWindow));
   }
 }

@@ -2,14 +2,17 @@ package io.fabricwise.simulator.run.plan;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fabricwise.simulator.run.plan.ExtraIncidents.Extra;
+import io.fabricwise.simulator.scenario.Change;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
 import io.fabricwise.simulator.scenario.ScenarioReader;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +60,30 @@ class PlanTest {
             plan.questions().stream().filter(asking -> !asking.givesWindow()).count()
                 / (double) plan.questions().size())
         .isBetween(0.68, 0.72);
+  }
+
+  @Test
+  void oneQuestionInTwentyOfTheMarginIsLongAndOnlyWhatIsTooOldMayBeExpired() {
+    Scenario margin = ScenarioReader.read(Path.of("../scenarios/margin.yaml"));
+    Plan plan = Plan.of(margin);
+    List<Asking> all = plan.questions();
+    List<Asking> longOnes =
+        all.stream()
+            .filter(asking -> asking.question().about().from() == -margin.historySeconds())
+            .toList();
+
+    assertThat(longOnes.size() / (double) all.size()).isBetween(0.045, 0.055);
+    assertThat(longOnes).allMatch(Asking::givesWindow);
+    Map<String, Double> began =
+        plan.scenario().changes().stream().collect(toMap(Change::id, Change::at));
+    assertThat(all)
+        .filteredOn(asking -> asking.question().leeway().allowExpired())
+        .isNotEmpty()
+        .allMatch(asking -> asking.question().about().seconds() > 360)
+        .allMatch(
+            asking ->
+                asking.changes().stream()
+                    .allMatch(id -> asking.question().at() - began.get(id) > 345));
   }
 
   @Test

@@ -268,3 +268,7 @@ In those three seconds questions ran on 7.4 cores and waited for 14 more, while 
 **A steady question** spends half of its 33 ms in 1.5 rounds to peers. One round, for the pair's counts, is half of that. Its CPU has no method over 2%: the search for causes takes 39%, reading and judging the counts 22%, and the trace 10%.
 
 **The simulator was not late,** at 17.4 cores, and no thread of it passed 71%. So this run does not show why it was late before.
+
+## Questions first: one change by itself
+
+The question, written before the runs: what do wider admission and the threads' priorities (d2eca2e3) gain in the storm at the kill, on the same machines as e7ffd55b? Only recorders with cores of their own show what a priority does.

@@ -8,6 +8,7 @@ import io.fabricwise.simulator.run.check.Asked;
 import io.fabricwise.simulator.run.check.Promises;
 import io.fabricwise.simulator.run.check.Score;
 import io.fabricwise.simulator.run.check.Tally;
+import io.fabricwise.simulator.run.plan.Asking;
 import io.fabricwise.simulator.scenario.MustHold.Promise;
 import io.fabricwise.simulator.scenario.Question;
 import io.fabricwise.simulator.scenario.Scenario;
@@ -127,10 +128,14 @@ final class Auditor {
     checkEach(
         tally.asked(),
         asked -> {
-          // A window that was too old from the start must still be answered alike.
+          // A scripted window that was too old from the start must still be answered alike. One of
+          // the load may have been asked before the first sweep, or about a fault that has gone
+          // since.
           Question question = asked.asking().question();
           double since = question.about().from();
-          if (isKept(since) || !scenario.keeps(since, question.at())) {
+          if (isKept(since)
+              || (asked.asking().origin() == Asking.Origin.SCRIPTED
+                  && !scenario.keeps(since, question.at()))) {
             promises.checkRepeats(asked);
           }
         });

@@ -4,10 +4,10 @@
 
 **Cause.** With no core idle and a quarter of the devices 2 s behind, admission gave each credential five questions a second. That dates from when late marks sent every question to the store. They no longer do.
 
-**Fix.** The rationing is deleted. Questions that are in fact costly [have their own queue](../decisions/cheap-questions-first.md). Questions give way only to what recording itself feels: once no core is idle and changes are 250 ms late, they keep half of the cores.
+**Fix.** The rationing is deleted. Questions that are in fact costly [have their own queue](../decisions/cheap-questions-first.md). Questions give way only to what recording itself feels: while no core is idle, they give up half of their cores for each 250 ms by which changes are late.
 
 With the same load none of the 1,350 is refused, and they wait as long as with the sender on time.
 
-**Test.** `AdmissionTest.questionsAreCutBackOnlyWhileFullCoresDelayChangesAndNeverBelowHalf`. Admission is no longer told of marks at all.
+**Test.** `AdmissionTest.questionsAreCutBackOnlyWhileFullCoresDelayChanges`. Admission is no longer told of marks at all.
 
-**Cost.** On a full machine, a flood of cheap questions now keeps half of a node's cores, where it was cut to a quarter of one for each credential.
+**Cost.** On a full machine, a flood now keeps at least one cheap and one costly question running, where it was cut to a quarter of a core for each credential.

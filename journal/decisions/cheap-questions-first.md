@@ -46,7 +46,7 @@ In those three seconds each survivor had one idle core. Question threads ran on 
 
 | Change | Before |
 |---|---|
-| Questions may have every core, until none is idle and changes are 250 ms late. Then they keep half | They were cut to half from 20 ms, which every storm reaches |
+| Questions may have every core. While none is idle, they give up half for each 250 ms by which changes are late | They were cut to half from 20 ms, which every storm reaches, and rationed once marks were late |
 | A question lends its core while it waits for another's fetch, for other copies or for a sweep | It did only in a round |
 | The threads that serve HTTP and cheap questions' reads are 5 less nice | They waited for a core three to four times as long as they ran. Now it is one to three times |
 | The optimizing compiler is 10 nicer during a burst, for a fifth of the time at most | It took 1.5 cores of each node in a storm that runs new code |
@@ -72,6 +72,7 @@ The first two were tried with five nodes on eight cores and 752 switches, once e
 |---|---|
 | The optimizing compiler 10 nicer all the time | On full cores the code stayed cold. Steady p50 went from 53 to 110 ms, and the storms' from 193, 455 and 110 to 764, 1,224 and 155 |
 | No speculation (`PerMethodTrapLimit` 0 or 1), on one node each | With 0, deoptimizations in the storm at the kill fell from about 200 to 6. Its compilers took the same 0.32 cores, a storm's question cost the same, and later steady ones 16 ms for 12.5. **Wrong guess:** that the storm's compiling was the deoptimizations' doing |
+| A floor of half the cores, with the rationing gone | Three flooded nodes saw six cores and got two and a half. Packets stopped, and acknowledgements took 30 s. Half of the cores means nothing once they are shared or stolen, so the share now goes on halving |
 | Putting behind the compiler threads that exist when a burst begins | The compilers took as much of the storm at the kill as before. The JVM adds threads as its queue grows, so nodes now start them all at once |
 
 ## What stands in the way

@@ -66,9 +66,6 @@ public final class CatchUpServer {
       unknownTo(survey, device).forEach(log -> heads.addHeads(WireForms.head(log)));
       if (!standing.isWitness(device, survey.getPackets() ? Lane.PACKETS : Lane.STATE)) {
         heads.addUnsure(device);
-        if (standing.awaitsAnAbsentNode(host.map().numberOf(device))) {
-          heads.addStuck(device);
-        }
       }
     }
     for (int shard : survey.getShardsList()) {

@@ -167,6 +167,34 @@ class ByShardTest extends Story {
     assertThat(isCertain(onTheEmptiedNode ? b : c)).isTrue();
   }
 
+  /** C8205. */
+  @Test
+  void anEmptiedNodeDoesNotKeepFetchingTailsThatItMayNotTake() {
+    save(a, entries(1, 1));
+    settle();
+    a.kill();
+    b.wipe();
+    b.start();
+    time.runFor(SECOND);
+    assertThat(isBusy(attempt(c, entries(2, 2)))).isTrue();
+    time.runFor(5 * SECOND);
+    int[] fetches = {0};
+    cluster.network.filter =
+        (from, _, message) -> {
+          fetches[0] += from.equals(b.name) && message.hasFetch() ? 1 : 0;
+          return message;
+        };
+
+    time.runFor(5 * SECOND);
+
+    assertThat(fetches[0]).as("one for each pass of the survey").isLessThan(5);
+    assertThat(b.log(STREAM).entries).hasSize(1);
+    assertThat(statusOf(b).hasItsOwn()).isFalse();
+    a.start();
+    settle();
+    assertThat(shown(b)).hasSize(2);
+  }
+
   private Machine fourthNode() {
     Machine d = changes.add();
     d.start();
@@ -195,7 +223,7 @@ class ByShardTest extends Story {
   }
 
   private NodeStatus statusOf(Machine machine) {
-    return a.node().nodes().stream()
+    return c.node().nodes().stream()
         .filter(node -> node.name().equals(machine.name))
         .findAny()
         .orElseThrow();

@@ -93,11 +93,7 @@ class ByShardTest extends Story {
     Machine d = fourthNode();
     String moving = deviceWhoseShard(shard -> !shard.involves(d.name));
     IntStream.rangeClosed(1, 200).forEach(seq -> save(a, packets(moving, seq)));
-    cluster.network.filter =
-        (from, _, message) ->
-            from.equals(c.name) && message.hasPing()
-                ? message.toBuilder().setPing(message.getPing().toBuilder().setDelayMs(500)).build()
-                : message;
+    cluster.network.filter = (from, _, message) -> slowing(c, from, message);
     time.runFor(SECOND);
 
     changes.drain(c);
@@ -144,6 +140,34 @@ class ByShardTest extends Story {
     await(() -> shardOf(moving).involves(d.name));
 
     assertThat(time.runUntil(() -> isHandedOver(moving), 10 * SECOND, MILLISECOND)).isTrue();
+  }
+
+  /** C8206. */
+  @Test
+  void aHoleIsFilledAtOnceWhileAHandoverLeavesTwoVoters() {
+    Machine d = fourthNode();
+    String moving = deviceWhoseShard(shard -> !shard.involves(d.name));
+    save(a, change(moving, 1));
+    lose(b, Story::carriesEntries);
+    for (int seq = 2; seq <= 40; seq++) {
+      save(
+          a,
+          Batches.batch(moving, seq, Batches.record(T + seq * SECOND, (seq + " ").repeat(9_000))));
+    }
+    cluster.network.filter =
+        (from, to, message) ->
+            to.equals(b.name) && message.hasCopies() ? null : slowing(c, from, message);
+    changes.drain(c);
+    await(() -> isHandedOver(moving));
+    cluster.network.filter =
+        (from, to, message) ->
+            to.equals(d.name) && message.hasHeads() ? null : slowing(c, from, message);
+    await(() -> a.node().map().shardOf(moving).handover() != null);
+    long sentAt = time.now();
+
+    save(a, change(moving, 41));
+
+    assertThat(time.now() - sentAt).isLessThan(SECOND);
   }
 
   /** C6505. */
@@ -237,6 +261,13 @@ class ByShardTest extends Story {
     return Batches.batch(device, seq, Batches.packetBlock(T + seq * SECOND, 7_000))
         .setKind(Kind.KIND_PACKETS)
         .setBegan(T);
+  }
+
+  /** Has the node say that its changes are half a second late. */
+  private static PeerMessage slowing(Machine slow, String from, PeerMessage message) {
+    return from.equals(slow.name) && message.hasPing()
+        ? message.toBuilder().setPing(message.getPing().toBuilder().setDelayMs(500)).build()
+        : message;
   }
 
   private void lose(Machine target, Predicate<PeerMessage> lost) {

@@ -193,7 +193,7 @@ class ByShardTest extends Story {
 
   /** C8205. */
   @Test
-  void anEmptiedNodeDoesNotKeepFetchingTailsThatItMayNotTake() {
+  void aTailThatAnEmptiedNodeMayNotTakeIsNotSentAgainAndAgain() {
     save(a, entries(1, 1));
     settle();
     a.kill();
@@ -202,16 +202,16 @@ class ByShardTest extends Story {
     time.runFor(SECOND);
     assertThat(isBusy(attempt(c, entries(2, 2)))).isTrue();
     time.runFor(5 * SECOND);
-    int[] fetches = {0};
+    int[] repairs = {0};
     cluster.network.filter =
-        (from, _, message) -> {
-          fetches[0] += from.equals(b.name) && message.hasFetch() ? 1 : 0;
+        (_, _, message) -> {
+          repairs[0] += message.hasFetch() || message.hasPropose() ? 1 : 0;
           return message;
         };
 
     time.runFor(5 * SECOND);
 
-    assertThat(fetches[0]).as("one for each pass of the survey").isLessThan(5);
+    assertThat(repairs[0]).as("a fetch for each pass of the survey").isLessThan(5);
     assertThat(b.log(STREAM).entries).hasSize(1);
     assertThat(statusOf(b).hasItsOwn()).isFalse();
     a.start();

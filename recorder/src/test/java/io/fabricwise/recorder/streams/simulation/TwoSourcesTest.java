@@ -59,7 +59,6 @@ class TwoSourcesTest extends Story {
     c.start();
 
     assertThat(time.runUntil(c.node()::lacksNothing, 3 * SECOND, 10 * MILLISECOND)).isTrue();
-    System.out.println("RESULT " + c.node().gauges().copiedBytes() + " " + MISSED_BYTES);
     assertThat(c.node().gauges().copiedBytes()).isCloseTo(MISSED_BYTES, withinPercentage(5));
   }
 }

@@ -31,6 +31,9 @@ public final class LikelyReads {
   /** A switch makes a statement about every second, so older ones are read by themselves. */
   private static final long STATEMENTS = 20 * Times.SECOND;
 
+  /** Those of a loss that is over are read once. */
+  private static final long PAST_STATEMENTS = Times.MINUTE;
+
   private static final Set<String> WIRING =
       Set.of(Relations.MEMBER, Relations.LINK, Relations.ATTACHED);
 
@@ -92,17 +95,31 @@ public final class LikelyReads {
     KeyFilter source = KeyFilter.ALL.overlaps("dst", last.path().flow().src().prefix());
     likely.selects.add(
         new Read.Select(last.path().flow().src().tor(), Relations.ROUTE, source, 0, until));
-    if (last.to() > until) {
-      own.addAll(scope.destinations());
-      own.addAll(Branch.switches(first));
-      // A search asks what they had stated just before the loss, and what they have now.
-      long latest = Math.min(until, scope.history().mark(last.path().flow().src().tor()));
-      long from =
-          Math.clamp(
-              leaks.getFirst().from() - 1, latest - STATEMENTS, latest - Durations.TRANSIENT);
-      own.forEach(device -> likely.add(device, Relations.APPLIED, KeyFilter.ALL, from));
+    own.addAll(scope.destinations());
+    own.addAll(Branch.switches(first));
+    Scope.Span stated = statements(scope, leaks.getFirst(), last);
+    for (String device : own) {
+      likely.selects.add(
+          new Read.Select(device, Relations.APPLIED, KeyFilter.ALL, stated.since(), stated.until()));
     }
     return List.copyOf(likely.selects);
+  }
+
+  /**
+   * A search asks what the switches had stated just before the loss, and at its last moment if that
+   * does not do. A node keeps one span of a switch's statements, so that of an old outage must not
+   * move with the clock.
+   */
+  private static Scope.Span statements(Scope scope, Leak first, Leak last) {
+    long before = Math.max(0, first.from() - 1);
+    long until = scope.span().until();
+    if (last.to() <= until) {
+      return new Scope.Span(Math.max(before, last.to() - PAST_STATEMENTS), last.to());
+    }
+    long latest = Math.min(until, scope.history().mark(last.path().flow().src().tor()));
+    return before < latest - STATEMENTS
+        ? new Scope.Span(before, before)
+        : new Scope.Span(Math.max(0, Math.min(before, latest - Durations.TRANSIENT)), until);
   }
 
   /**

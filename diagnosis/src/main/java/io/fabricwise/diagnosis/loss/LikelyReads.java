@@ -100,7 +100,8 @@ public final class LikelyReads {
     Scope.Span stated = statements(scope, leaks.getFirst(), last);
     for (String device : own) {
       likely.selects.add(
-          new Read.Select(device, Relations.APPLIED, KeyFilter.ALL, stated.since(), stated.until()));
+          new Read.Select(
+              device, Relations.APPLIED, KeyFilter.ALL, stated.since(), stated.until()));
     }
     return List.copyOf(likely.selects);
   }

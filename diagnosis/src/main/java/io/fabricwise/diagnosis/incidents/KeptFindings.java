@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.incidents;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -24,8 +25,8 @@ final class KeptFindings {
     private final Map<Integer, Judged> pairs = new HashMap<>();
     final Replays replays = new Replays();
 
-    /** When it is to be judged again in any case, since some of that was put off. */
-    long putOffUntil = Long.MAX_VALUE;
+    /** Holds once it is worth judging again in any case, since some of that was put off. */
+    Predicate<Inquiry> canGoOn = _ -> false;
 
     private List<?> standing = List.of();
     private Inquiry.@Nullable Verdicts verdicts;
@@ -72,12 +73,12 @@ final class KeptFindings {
                     (moved && !inputs.apply(it.getKey()).equals(it.getValue().inputs()))
                         || inquiry.isAltered(it.getKey(), it.getValue())
                         || (known != null && inquiry.isDue(it.getValue())));
-    if (known != null && !moved && !forgot && inquiry.now() < group.putOffUntil) {
+    if (known != null && !moved && !forgot && !group.canGoOn.test(inquiry)) {
       return known;
     }
     group.standing = standing;
     group.verdicts = null;
-    group.putOffUntil = Long.MAX_VALUE;
+    group.canGoOn = _ -> false;
     try {
       Inquiry.Verdicts found = judge.apply(group);
       group.pairs.keySet().retainAll(found.asked());

@@ -40,9 +40,13 @@ final class Ration {
 
   /** It may be overdrawn once, so that any amount is given in the end. */
   boolean take(int changes) {
-    boolean isGiven = changes == 0 || left > 0;
+    boolean isGiven = changes == 0 || hasSome();
     left -= isGiven ? changes : 0;
     return isGiven;
+  }
+
+  boolean hasSome() {
+    return left > 0;
   }
 
   /** Whether there is enough to repeat work as well. */

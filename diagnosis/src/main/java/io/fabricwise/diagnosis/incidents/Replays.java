@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.incidents;
 
+import java.util.Comparator;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import io.fabricwise.diagnosis.fabric.Hazard;
@@ -63,6 +64,8 @@ final class Replays {
     if (!ration.take(looks.size())) {
       return Optional.empty();
     }
+    // Alike switches share a replay if they follow each other, as they mostly do by name.
+    looks.sort(Comparator.comparingInt((Probe it) -> it.device().length()).thenComparing(Probe::device));
     SetMultimap<String, Tuple.Key> altered =
         looks.isEmpty() ? ImmutableSetMultimap.of() : replay.apply(looks);
     RoaringBitmap pairs = new RoaringBitmap();

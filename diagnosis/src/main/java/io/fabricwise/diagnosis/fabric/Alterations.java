@@ -80,6 +80,17 @@ final class Alterations {
     return isOutOfOrder;
   }
 
+  /** The same where any way may have changed. */
+  boolean noteAllWays(long made, long time) {
+    boolean isOutOfOrder = Arrays.stream(ways).anyMatch(it -> made < it);
+    for (int dst = 0; dst < racks.size(); dst++) {
+      raise(inTransit, dst, time);
+      raise(ways, dst, made);
+      raise(lifted, dst, made);
+    }
+    return isOutOfOrder;
+  }
+
   private static void raise(long[] times, int index, long time) {
     times[index] = Math.max(times[index], time);
   }

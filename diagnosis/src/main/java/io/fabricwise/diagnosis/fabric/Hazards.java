@@ -150,18 +150,28 @@ public final class Hazards {
         add(change, at, dst, heard);
       }
     }
-    for (int dst = entry.from(); dst < entry.to(); dst++) {
-      if (endangers.test(dst)) {
-        add(change, at, dst, heard);
-      }
-    }
+    // A wide entry is taken to endanger all of its destinations, or none.
+    IntStream.range(entry.from(), entry.to())
+        .filter(endangers)
+        .boxed()
+        .filter(dst -> !at.ends.contains(dst))
+        .findFirst()
+        .or(() -> at.ends.stream().filter(it -> entry.isAround(it) && endangers.test(it)).findFirst())
+        .ifPresent(
+            dst -> {
+              add(change, at, dst, heard).destinations.add((long) entry.from(), entry.to());
+              for (int other = entry.from(); other < entry.to(); other++) {
+                versions[other]++;
+              }
+            });
   }
 
   private boolean isWorse(SwitchTables at, int dst, Reach.Touched was) {
     Way before = was.before();
     Way after = fabric.way(at, dst);
     if (!before.endings.containsAll(after.endings)) {
-      return true;
+      // A filter that drops packets has been taken as an entry.
+      return !was.by().entry().tuple().relation().equals(Relations.ACL);
     } else if (Arrays.stream(after.next).allMatch(before::sendsTo)) {
       return false;
     } else if (before.next.length == 0) {
@@ -177,14 +187,15 @@ public final class Hazards {
   }
 
   private Set<Drop> dropsFrom(IntStream switches, int dst) {
+    Walks.Toward now = walks.now(dst);
     return switches
-        .mapToObj(number -> walks.now(fabric.switches().get(number), dst))
+        .mapToObj(number -> now.from(fabric.switches().get(number)))
         .flatMap(Set::stream)
         .map(reached -> reached.ending().drop())
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  private void add(SwitchChange by, SwitchTables at, int dst, long heard) {
+  private Hazard add(SwitchChange by, SwitchTables at, int dst, long heard) {
     Hazard hazard = all.get(Wave.of(by));
     if (hazard == null) {
       hazard = new Hazard(racks, Wave.of(by), fabric.place(by.entry().tuple()));
@@ -197,7 +208,7 @@ public final class Hazards {
     boolean inTransit =
         at.ends.isEmpty()
             || (!at.ends.contains(dst)
-                && at.senders.stream()
+                && Arrays.stream(at.senders)
                     .anyMatch(it -> fabric.way(fabric.switches().get(it), dst).sendsTo(at.number)));
     if (hazard.add(by, at, inTransit, heard)) {
       size++;
@@ -211,6 +222,7 @@ public final class Hazards {
       hazard.destinations.add(rewritten);
       versions[rewritten]++;
     }
+    return hazard;
   }
 
   private void lift(Hazard hazard, SwitchTables at, long time) {

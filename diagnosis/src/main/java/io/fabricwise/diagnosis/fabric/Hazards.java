@@ -156,7 +156,9 @@ public final class Hazards {
         .boxed()
         .filter(dst -> !at.ends.contains(dst))
         .findFirst()
-        .or(() -> at.ends.stream().filter(it -> entry.isAround(it) && endangers.test(it)).findFirst())
+        .or(
+            () ->
+                at.ends.stream().filter(it -> entry.isAround(it) && endangers.test(it)).findFirst())
         .ifPresent(
             dst -> {
               add(change, at, dst, heard).destinations.add((long) entry.from(), entry.to());

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.incidents;
 
-import java.util.Comparator;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import io.fabricwise.diagnosis.fabric.Hazard;
@@ -8,6 +7,7 @@ import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.model.Tuple;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,7 +65,8 @@ final class Replays {
       return Optional.empty();
     }
     // Alike switches share a replay if they follow each other, as they mostly do by name.
-    looks.sort(Comparator.comparingInt((Probe it) -> it.device().length()).thenComparing(Probe::device));
+    looks.sort(
+        Comparator.comparingInt((Probe it) -> it.device().length()).thenComparing(Probe::device));
     SetMultimap<String, Tuple.Key> altered =
         looks.isEmpty() ? ImmutableSetMultimap.of() : replay.apply(looks);
     RoaringBitmap pairs = new RoaringBitmap();

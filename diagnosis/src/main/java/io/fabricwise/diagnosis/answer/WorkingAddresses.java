@@ -55,7 +55,7 @@ final class WorkingAddresses {
         ? Stream.empty()
         : path
             .flow()
-            .tracer(path.belowFloors().forwardingAt(time))
+            .tracer(path.forwardingAsKeptAt(time))
             .deliveredLike(leak.branch())
             .stream()
             .flatMap(WorkingAddresses::rewritten);

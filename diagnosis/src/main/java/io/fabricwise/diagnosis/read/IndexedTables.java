@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Below the floor the copy may have versions that the store has lost, and no answer may show
  * those. A sweep takes only versions that were replaced before the floor. So a table in which none
- * was is the same in both, and any other is left to the store. So are routes, since the copy does
- * not tell when their remarks were rewritten.
+ * was is the same in both, and any other is left to the store. The copy does not tell
+ * when a route's remarks were rewritten, which matters only to {@link QuietKeys}: see {@link
+ * RetaggedRoutes}.
  */
 record IndexedTables(TableIndex.Device tables, Coverage coverage) {
-  /** What the store would find; null if that takes a read. */
-  @Nullable List<TableIndex.Version> select(Read.Select select) {
+  /**
+   * What the store would find; null if that takes a read.
+   *
+   * @param datesKeys whether the reader is to learn how far below the floor the table is known
+   */
+  @Nullable List<TableIndex.Version> select(Read.Select select, boolean datesKeys) {
     long floor = coverage.expiredBefore();
     if (select.since() >= floor) {
       return tables.select(select);
@@ -34,7 +39,9 @@ record IndexedTables(TableIndex.Device tables, Coverage coverage) {
     List<TableIndex.Version> found = new ArrayList<>(all.size());
     for (TableIndex.Version version : all) {
       if (version.time() < floor
-          && (select.relation().equals(Relations.ROUTE)
+          && ((select.relation().equals(Relations.ROUTE)
+                  && (version.time() > select.since()
+                      || !servesRoutes(select.since(), select.until(), datesKeys)))
               || !old.add(version.entry().tuple().key())
               || mayReplaceAnother(version, select.since()))) {
         return null;
@@ -43,6 +50,11 @@ record IndexedTables(TableIndex.Device tables, Coverage coverage) {
       }
     }
     return found;
+  }
+
+  /** Whether routes that have forwarded alike up to the floor are so to such a reader too. */
+  boolean servesRoutes(long since, long until, boolean datesKeys) {
+    return !isBelowTheFloor(since) || (!datesKeys && !isBelowTheFloor(until));
   }
 
   private boolean mayReplaceAnother(TableIndex.Version version, long since) {

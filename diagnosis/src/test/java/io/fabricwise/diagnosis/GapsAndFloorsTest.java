@@ -15,7 +15,9 @@ import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
 import io.fabricwise.model.Tuple;
+import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.codec.Json;
@@ -23,6 +25,7 @@ import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.ForwardingHistory;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -95,6 +98,33 @@ class GapsAndFloorsTest {
     askBothWays(sweptBefore(30), indexOfAll(), 10);
 
     assertThat(storedButForRoutes()).containsOnly("spine-0-5 member");
+  }
+
+  /** C6501. */
+  @Test
+  void aHealthyPairReadsNoTableThoughSweepsHaveTakenItsRoutesFirstVersions() {
+    retagEverySpineFrom12To18();
+    fabric.through(60);
+
+    Answer answer = askBothWays(sweptBefore(30), indexOfAll(), 10);
+
+    assertThat(answer.missing()).contains(new Missing("spine-1-9", Reason.EXPIRED));
+    assertThat(stored).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {11, 20, 29, 31, 34, 40})
+  void norDoSuchRoutesMakeAFaultsAnswerDependOnTheIndex(int second) {
+    RecordId fault = fabric.at(second).addLine(12);
+    fabric.derive("tor-2", deny(rack(2), 0), fault);
+    retagEverySpineFrom12To18();
+    fabric.through(60);
+
+    Answer answer = askBothWays(sweptBefore(30), indexOfAll(), 10);
+
+    assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(fault);
+    // Until the last wording but one, the spines' routes are not known.
+    assertThat(answer.loss().began()).isEqualTo(second < 16 ? null : instant(second));
   }
 
   @ParameterizedTest
@@ -175,6 +205,18 @@ class GapsAndFloorsTest {
           spine,
           20,
           it -> !spine.equals(losesItsRoutes) || !it.relation().equals(Relations.ROUTE));
+    }
+  }
+
+  private void retagEverySpineFrom12To18() {
+    Tuple plain = route("main", rack(2), "group", "to-2");
+    for (int second = 12; second <= 18; second += 2) {
+      Map<String, Value> values = plain.valueFields();
+      values.put("tag", Value.of(second));
+      for (int i = 0; i < 2 * SPINES; i++) {
+        Tuple retagged = Tuple.of(Relations.ROUTE, plain.keyFields(), values);
+        fabric.at(second).derive("spine-" + i % 2 + "-" + i / 2, retagged, line);
+      }
     }
   }
 

@@ -53,11 +53,7 @@ final class WorkingAddresses {
     PathHistory path = leak.path();
     return time < path.flow().from()
         ? Stream.empty()
-        : path
-            .flow()
-            .tracer(path.forwardingAsKeptAt(time))
-            .deliveredLike(leak.branch())
-            .stream()
+        : path.flow().tracer(path.forwardingAsKeptAt(time)).deliveredLike(leak.branch()).stream()
             .flatMap(WorkingAddresses::rewritten);
   }
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Below the floor the copy may have versions that the store has lost, and no answer may show
  * those. A sweep takes only versions that were replaced before the floor. So a table in which none
- * was is the same in both, and any other is left to the store. The copy does not tell
- * when a route's remarks were rewritten, which matters only to {@link QuietKeys}: see {@link
+ * was is the same in both, and any other is left to the store. The copy does not tell when a
+ * route's remarks were rewritten, which matters only to {@link QuietKeys}: see {@link
  * RetaggedRoutes}.
  */
 record IndexedTables(TableIndex.Device tables, Coverage coverage) {

@@ -42,7 +42,7 @@ public final class QuietKeys extends ForwardingHistory<History> {
       if (reads.get(i) instanceof Read.Select select
           && select.since() < coverage.expiredBefore()
           && leavesEveryKey(select, coverage.forgotten())) {
-        belowTheFloor.put(i, select.during(0, coverage.expiredBefore() - 1));
+        belowTheFloor.put(i, below(select, coverage.expiredBefore()));
       }
     }
     if (belowTheFloor.isEmpty()) {
@@ -59,6 +59,11 @@ public final class QuietKeys extends ForwardingHistory<History> {
       }
     }
     return results;
+  }
+
+  /** The further read that it makes for a select which begins before a floor. */
+  static Read.Select below(Read.Select select, long floor) {
+    return select.during(0, floor - 1);
   }
 
   private static boolean leavesEveryKey(Read.Select select, Forgotten forgotten) {

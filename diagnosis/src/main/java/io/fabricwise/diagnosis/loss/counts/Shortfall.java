@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -136,8 +137,21 @@ final class Shortfall {
         : interval.drops.stream()
             .filter(
                 drop ->
-                    !Iterables.any(byCounter.get(drop.counter()), leak -> wasOpen(leak, interval)))
+                    !Iterables.any(byCounter.get(drop.counter()), leak -> wasOpen(leak, interval))
+                        && !mayGoOnAtTheFloor(drop, interval))
             .toList();
+  }
+
+  /** The tables show all that came below the floor as if it had come there, and so do not end it. */
+  private boolean mayGoOnAtTheFloor(Interval.Drop drop, Interval interval) {
+    for (PathHistory path : paths.paths()) {
+      long floor = path.keptFrom(until);
+      if (interval.from < floor
+          && path.leaksDuring(floor, floor).anyMatch(it -> it.site().outcome() == drop.outcome())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A long interval may begin before the tables are traced. Their first state stands for that. */

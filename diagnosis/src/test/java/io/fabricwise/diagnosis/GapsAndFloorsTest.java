@@ -9,11 +9,14 @@ import static io.fabricwise.diagnosis.TinyFabric.route;
 import static io.fabricwise.diagnosis.WideFabric.SPINES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.index.ForwardingFilter;
 import io.fabricwise.diagnosis.index.ForwardingIndex;
+import io.fabricwise.diagnosis.read.TableIndex;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Tuple;
 import io.fabricwise.model.Value;
 import io.fabricwise.model.answer.Answer;
@@ -27,12 +30,14 @@ import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Read;
 import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Result;
+import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -45,6 +50,12 @@ class GapsAndFloorsTest {
 
   /** The switches' tables that the last question with an index read from the store. */
   private final List<Read.Select> stored = new ArrayList<>();
+
+  /** In which it read those. */
+  private int rounds;
+
+  /** All that it read. */
+  private final List<Read<?>> reads = new ArrayList<>();
 
   GapsAndFloorsTest() {
     WideFabric.widen(fabric, line);
@@ -60,6 +71,21 @@ class GapsAndFloorsTest {
 
     assertThat(answer.loss()).isNull();
     assertThat(stored).isEmpty();
+  }
+
+  /** C6802. */
+  @Test
+  void norAreTheSpinesAskedForCountsOrEachForALateSpool() {
+    spinesAreUnheardFrom20To24("");
+    IntStream.range(0, 58).forEach(second -> fabric.traffic(second, 1000, 1000));
+
+    Answer answer = askBothWays(fabric.through(60), indexOfAll(), 10);
+
+    assertThat(answer.missing()).hasSize(2 * SPINES);
+    assertThat(answer.context().traffic().delivered()).isEqualTo(40_000);
+    assertThat(reads)
+        .filteredOn(it -> it.device().startsWith("spine") && it.since() < micros(25))
+        .hasSizeBetween(1, 16);
   }
 
   @Test
@@ -146,6 +172,24 @@ class GapsAndFloorsTest {
     assertThat(swept.loss()).isNotEqualTo(whole.loss());
   }
 
+  /** W8100. */
+  @Test
+  void theCountsOfAFaultFromBelowTheFloorAreNoEarlierOutage() {
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(20).addLine(12));
+    for (int second = 0; second < 58; second++) {
+      fabric.traffic(second, 1000, second < 20 ? 1000 : 0);
+      if (second >= 20) {
+        fabric.count("tor-2", second, Outcome.ACL_DENY, 1000);
+      }
+    }
+    fabric.through(60);
+
+    Answer answer = askBothWays(sweptBefore(30), indexOfAll(), 10);
+
+    assertThat(answer.loss().began()).isEqualTo(instant(20));
+    assertThat(answer.context().earlier()).isEmpty();
+  }
+
   enum Youth {
     TRIMMED,
     LOADED,
@@ -166,6 +210,28 @@ class GapsAndFloorsTest {
 
     assertThat(answer.causes()).extracting(RootCause::vertex).containsExactly(fault);
     assertThat(storedButForRoutes()).containsOnly("tor-2 acl", "spine-0-5 member");
+  }
+
+  @Test
+  void thoseRoutesAreReadInOneRoundEachWay() {
+    History history = fabric.through(90);
+    ForwardingIndex index = indexFrom80(Youth.TRIMMED);
+    TableIndex heard =
+        new TableIndex() {
+          @Override
+          public Device device(String name) {
+            return index.device(name);
+          }
+
+          @Override
+          public Coverage justHeard(String device, long now) {
+            return fabric.history.coverage(device, StreamKind.STATE);
+          }
+        };
+
+    askBothWays(history, heard, 10);
+
+    assertThat(rounds).isBetween(1, 2);
   }
 
   @ParameterizedTest
@@ -272,6 +338,12 @@ class GapsAndFloorsTest {
     };
   }
 
+  /** Only a trace reads up to the end of its span, or to just after the floor. */
+  private static boolean isOfATrace(Read.Select select) {
+    return ForwardingFilter.holds(select.relation())
+        && (select.until() == micros(55) || select.until() == micros(35) + 1);
+  }
+
   private List<String> storedButForRoutes() {
     return stored.stream()
         .filter(it -> !it.relation().equals(Relations.ROUTE))
@@ -279,25 +351,29 @@ class GapsAndFloorsTest {
         .toList();
   }
 
-  private Answer askBothWays(History all, ForwardingIndex index, int since) {
+  private Answer askBothWays(History all, TableIndex index, int since) {
     return askBothWays(all, index, Question.of("0", "2").during(instant(since), instant(50)));
   }
 
-  private Answer askBothWays(History all, ForwardingIndex index, Question why) {
+  private Answer askBothWays(History all, TableIndex index, Question why) {
     stored.clear();
+    reads.clear();
+    rounds = 0;
     History noting =
         new ForwardingHistory<>(all) {
           @Override
-          public <T> List<Result<T>> read(List<? extends Read<? extends T>> reads) {
-            for (Read<?> read : reads) {
-              // Only a trace reads up to the end of its span.
-              if (read instanceof Read.Select select
-                  && ForwardingFilter.holds(select.relation())
-                  && select.until() == micros(55)) {
+          public <T> List<Result<T>> read(List<? extends Read<? extends T>> some) {
+            reads.addAll(some);
+            rounds +=
+                Iterables.any(some, it -> it instanceof Read.Select select && isOfATrace(select))
+                    ? 1
+                    : 0;
+            for (Read<?> read : some) {
+              if (read instanceof Read.Select select && isOfATrace(select)) {
                 stored.add(select);
               }
             }
-            return history.read(reads);
+            return history.read(some);
           }
         };
     Answer answer = new Diagnoser(index).why(noting, why);

@@ -1,15 +1,15 @@
 package io.fabricwise.diagnosis.read;
 
-import io.fabricwise.model.history.KeyFilter;
-import io.fabricwise.diagnosis.trace.Fanout;
-import io.fabricwise.rules.forwarding.Exit;
 import static java.util.Objects.requireNonNullElse;
 
+import io.fabricwise.diagnosis.trace.Fanout;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.diagnosis.trace.SwitchClass;
 import io.fabricwise.diagnosis.trace.SwitchTables;
 import io.fabricwise.diagnosis.trace.TableSource;
+import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.rules.forwarding.Entry;
+import io.fabricwise.rules.forwarding.Exit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -29,6 +28,10 @@ final class Shortfall {
 
   private final long since;
   private final long until;
+
+  /** A leak that came below the floor shows only from there on, and may have lost any before. */
+  private final long undatedUntil;
+
   private final Map<Interval, Long> usual;
   private final Map<Interval, Long> inSwitches = new HashMap<>();
 
@@ -45,6 +48,11 @@ final class Shortfall {
       }
       edges.add(leak.to());
     }
+    undatedUntil =
+        leaks.stream()
+            .filter(it -> it.path().since() < it.from() && it.from() <= it.path().keptFrom(until))
+            .mapToLong(Leak::from)
+            .reduce(0, Math::max);
     usual = counts.areProbes() ? UsualProbeLoss.bounds(counts, since, until) : Map.of();
     counts.overlapping(since, until).reversed().stream()
         .filter(each -> !counts.areProbes() && !isClean(each) && !isSteady(each))
@@ -55,6 +63,7 @@ final class Shortfall {
   /** Whether it shows either loss or the absence of loss, and not what a change may have done. */
   boolean isTelling(Interval interval) {
     return interval.sent > 0
+        && interval.from >= undatedUntil
         && (isClean(interval) || isSteady(interval) || isSignificant(List.of(interval)));
   }
 
@@ -137,21 +146,8 @@ final class Shortfall {
         : interval.drops.stream()
             .filter(
                 drop ->
-                    !Iterables.any(byCounter.get(drop.counter()), leak -> wasOpen(leak, interval))
-                        && !mayGoOnAtTheFloor(drop, interval))
+                    !Iterables.any(byCounter.get(drop.counter()), leak -> wasOpen(leak, interval)))
             .toList();
-  }
-
-  /** The tables show all that came below the floor as if it had come there, and so do not end it. */
-  private boolean mayGoOnAtTheFloor(Interval.Drop drop, Interval interval) {
-    for (PathHistory path : paths.paths()) {
-      long floor = path.keptFrom(until);
-      if (interval.from < floor
-          && path.leaksDuring(floor, floor).anyMatch(it -> it.site().outcome() == drop.outcome())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A long interval may begin before the tables are traced. Their first state stands for that. */

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.counts;
 
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -29,7 +30,7 @@ final class Shortfall {
   private final long since;
   private final long until;
 
-  /** A leak that came below the floor shows only from there on, and may have lost any before. */
+  /** The tables may have lost any packet before this. */
   private final long undatedUntil;
 
   private final Map<Interval, Long> usual;
@@ -48,11 +49,7 @@ final class Shortfall {
       }
       edges.add(leak.to());
     }
-    undatedUntil =
-        leaks.stream()
-            .filter(it -> it.path().since() < it.from() && it.from() <= it.path().keptFrom(until))
-            .mapToLong(Leak::from)
-            .reduce(0, Math::max);
+    undatedUntil = paths.paths().stream().mapToLong(PathHistory::undatedUntil).reduce(0, Math::max);
     usual = counts.areProbes() ? UsualProbeLoss.bounds(counts, since, until) : Map.of();
     counts.overlapping(since, until).reversed().stream()
         .filter(each -> !counts.areProbes() && !isClean(each) && !isSteady(each))

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.fabricwise.diagnosis.index.ForwardingFilter;
 import io.fabricwise.diagnosis.index.ForwardingIndex;
+import io.fabricwise.diagnosis.read.Marks;
 import io.fabricwise.diagnosis.read.TableIndex;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
@@ -131,8 +132,14 @@ class GapsAndFloorsTest {
   void aHealthyPairReadsNoTableThoughSweepsHaveTakenItsRoutesFirstVersions() {
     retagEverySpineFrom12To18();
     fabric.through(60);
+    History swept = sweptBefore(30);
+    ForwardingIndex index = indexOfAll();
+    for (String device : fabric.history.devices()) {
+      index.follow(device, List.of(), swept.read(Marks.of(device, 0)).coverage());
+    }
+    index.trim(micros(40));
 
-    Answer answer = askBothWays(sweptBefore(30), indexOfAll(), 10);
+    Answer answer = askBothWays(swept, index, 10);
 
     assertThat(answer.missing()).contains(new Missing("spine-1-9", Reason.EXPIRED));
     assertThat(stored).isEmpty();
@@ -170,6 +177,27 @@ class GapsAndFloorsTest {
     Answer swept = askBothWays(sweptBefore(35), indexOfAll(), why);
 
     assertThat(swept.loss()).isNotEqualTo(whole.loss());
+  }
+
+  @Test
+  void aQuestionThatMeetsASweepStartsAgainWithTheIndex() {
+    fabric.derive("tor-2", deny(rack(2), 0), fabric.at(20).addLine(12));
+    fabric.through(60);
+    History swept = sweptBefore(30);
+    History meanwhile =
+        new ForwardingHistory<History>(fabric.history) {
+          private boolean hasCome;
+
+          @Override
+          public <T> List<Result<T>> read(List<? extends Read<? extends T>> some) {
+            hasCome |= Iterables.any(some, Read.Traffic.class::isInstance);
+            return (hasCome ? swept : history).read(some);
+          }
+        };
+
+    askBothWays(meanwhile, indexOfAll(), 10);
+
+    assertThat(storedButForRoutes()).isEmpty();
   }
 
   /** W8100. */

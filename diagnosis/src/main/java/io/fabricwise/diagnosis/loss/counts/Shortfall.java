@@ -1,11 +1,11 @@
 package io.fabricwise.diagnosis.loss.counts;
 
-import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PairPaths;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.packet.Counts;
 import java.util.HashMap;

@@ -18,7 +18,7 @@ A healthy pair passes 186 switches each way. If memory cannot say what their rou
 
 ## What each step gained
 
-One node in one process, with its real store, feed, caches and sweeps, on the 752 switches of `checks/known-bugs/cliff-fabric.yaml` in virtual time. Each cell is a question's mean reads and CPU in ms, for a healthy pair and then a broken one. The machine was shared, so CPU varied by a quarter between runs. The reads are exact.
+One node in one process, with its real store, feed, caches and sweeps, on the 752 switches of `experiments/cliffs/cliff-fabric.yaml` in virtual time. Each cell is a question's mean reads and CPU in ms, for a healthy pair and then a broken one. The machine was shared, so CPU varied by a quarter between runs. The reads are exact.
 
 | Case | Step | Healthy | Broken |
 |---|---|--:|--:|

@@ -64,6 +64,16 @@ Each row is one run on five machines, and the last two had the same machines. **
 
 In that last run the returned node had served for 7 s when the pause came. Earlier in it two survivors lost 3 to 4 cores each for 25 s, and 875 answers named lagging devices. Questions took about one core a node then.
 
+A later run, with other changes too, had 335 over 150 ms at the kill and 730 at the pause. One recorder had lost 4 to 5 cores, so the returning node was still catching up then. Acknowledgements reached 12 s in it.
+That did not begin with questions: they took 0.1 to 0.2 cores of the starved node while acknowledgements went from 41 to 700 ms. Both runs still had a floor of half the cores.
+
+**What it costs recording.** Five nodes shared eight cores, with no precedence for recording, and were asked 400 questions a second for 32 s. That is five times what they can answer. One run each:
+
+| | Answered rightly | Naming lagging devices | Acknowledgements: p50; p99, ms |
+|---|--:|--:|---|
+| e7ffd55, with the rationing | 2,500 | 26 | 84; 3,115 |
+| Halving by the delay | 2,690 | 0 | 131; 1,037 |
+
 ### What failed
 
 The first two were tried with five nodes on eight cores and 752 switches, once each.
@@ -78,5 +88,5 @@ The first two were tried with five nodes on eight cores and 752 switches, once e
 ## What stands in the way
 
 - **A storm's question takes 20 to 35 ms of CPU,** and 350 come in a second. A node of 8 cores has about 3 for them beside recording and the kernel, so three warm nodes are too few. No function has over 2% of that. The search for causes is 39%. The first round is a third, with its peers' part: about 45 switches' counts, and 20 cold selects of the asker's own switches.
-- **A node that has just returned is cold,** at 60 to 100 ms a question for 20 s. It has no idle core to practise on while it catches up.
+- **A node that has just returned is cold,** at 60 to 100 ms a question for 20 s. It has no idle core to practise on while it catches up, unless a starved peer holds that back. [Practice while it stands by](cold-code.md#more-practice) might help then, and was not tried again.
 - **Outside storms, 1 to 4% of questions take over 150 ms.** They make five rounds in a row and take 70 ms of CPU. Between these machines a round of one read takes 6 ms, and one in ten 20.

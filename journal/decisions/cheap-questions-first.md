@@ -67,6 +67,15 @@ In that last run the returned node had served for 7 s when the pause came. Earli
 A later run, with other changes too, had 335 over 150 ms at the kill and 730 at the pause. One recorder had lost 4 to 5 cores, so the returning node was still catching up then. Acknowledgements reached 12 s in it.
 That did not begin with questions: they took 0.1 to 0.2 cores of the starved node while acknowledgements went from 41 to 700 ms. Both runs still had a floor of half the cores.
 
+With five nodes on eight cores, which the storms fill, the gain is not clear. Waits are p50 and p90 in ms, of one run each. The second has other changes too, and the first had the trial of speculation on three nodes.
+
+| | The storm at a filter | At the kill | With a node dead |
+|---|---|---|---|
+| e7ffd55 | 201; 421 | 290; 559 | 82; 216 |
+| With all these changes | 134; 330 | **514; 908** | 52; 162 |
+
+At the kill a question took 28 ms of CPU for 24, and the compilers still 0.24 cores a node for 0.33. So where a storm throws compiled code away, holding the compiler back may cost what it gains. A run with only the niceness left out would tell, and was not made.
+
 **What it costs recording.** Five nodes shared eight cores, with no precedence for recording, and were asked 400 questions a second for 32 s. That is five times what they can answer. One run each:
 
 | | Answered rightly | Naming lagging devices | Acknowledgements: p50; p99, ms |

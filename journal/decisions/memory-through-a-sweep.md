@@ -48,7 +48,15 @@ C6801's script, one run each on a shared machine, so the counts mean more than t
 | All questions: CPU, ms | 19 | 67 | 23 |
 | Of 2,100: refused; with a device `unreachable` | 0; 0 | 254; 36 | 0; 0 |
 
+With the slices that grow backwards, and an index that serves quiet tables below the floor, the standing faults took 253 reads and 8.7 rounds, and 46 ms of CPU for 66. The two were not run apart. Nearly all that is left is the first read of a rack's routes on each spine.
+In both runs of that code, new faults took 2.5 rounds after the sweeps, for 2.1. Those refresh the slices of two large, busy tables, which had been held whole until then. Why they no longer were is not known.
+
+C6501's script keeps changes for 90 s, so the floor is inside every window. These changes alone took it from 5,022 reads to 323, and no answer was incomplete but for expiry. It still failed on the CPU of tracing.
+
+On five machines at the full load, with the first four changes, 9,097 questions of 9,097 were answered in the 90 s after the first sweep. They were slow for another reason, [C8150](../bugs/C8150-counts-below-their-floor-waited-for-every-holder.md).
+
 ## Costs
 
 The last sweep's set of records stays in memory until the next. A member already kept its own copy that long. The first question to use a followed table after a sweep builds it again from what is left.
+A read of a withheld record still waits for the decision, for up to 5 s. A table that no question uses between two sweeps is read again.
 An answer says `expired` from the decision, where it did from each device's removal.

@@ -49,7 +49,8 @@ C6801's script, one run each on a shared machine, so the counts mean more than t
 | Of 2,100: refused; with a device `unreachable` | 0; 0 | 254; 36 | 0; 0 |
 
 With the slices that grow backwards, and an index that serves quiet tables below the floor, the standing faults took 253 reads and 8.7 rounds, and 46 ms of CPU for 66. The two were not run apart. Nearly all that is left is the first read of a rack's routes on each spine.
-In both runs of that code, new faults took 2.5 rounds after the sweeps, for 2.1. Those refresh the slices of two large, busy tables, which had been held whole until then. Why they no longer were is not known.
+In both runs of that code, new faults took 2.5 rounds after the sweeps, for 2.1: more slices were refreshed. The guess was that a sweep had cost a busy table its place, but a log of every drop showed that this table had never been held.
+Once old slices were read along with the counts, new faults took 1.8 rounds after the sweeps, and standing ones 208 reads and 5.4.
 
 C6501's script keeps changes for 90 s, so the floor is inside every window. These changes alone took it from 5,022 reads to 323, and no answer was incomplete but for expiry. It still failed on the CPU of tracing.
 
@@ -60,3 +61,18 @@ On five machines at the full load, with the first four changes, 9,097 questions 
 The last sweep's set of records stays in memory until the next. A member already kept its own copy that long. The first question to use a followed table after a sweep builds it again from what is left.
 A read of a withheld record still waits for the decision, for up to 5 s. A table that no question uses between two sweeps is read again.
 An answer says `expired` from the decision, where it did from each device's removal.
+
+## The caches' budgets
+
+Caches that are never emptied fill. The budgets added up to 49% of an 8 GiB heap and 57% of 6, and the collector begins to mark at 55%. In the long run on five machines it went from 0.6 cores to 1.5 after the first sweep. Questions were then waiting for seconds, so their garbage had a part in that.
+After the 240 s of `oncall.yaml`, 2.6 GB of one node's heap were live. By their own count, which `fabricwise.Caches` now gives to the flight recorder:
+
+| | Held, MB | Budget, MiB | Now |
+|---|--:|--:|--:|
+| Forwarding index | 449 | 1,365 | The same; old pasts go from half of it |
+| Followed tables | 271 | 512 | 384 |
+| Destinations | 106 | 256 | 192 |
+| Selects | 62 | 256 | 128 |
+| Records by id | 50 | 48 | 48 |
+
+That makes 45% of 8 GiB, and 54% of 6. Neither the gain nor the loss in hits was measured, since no cache that shrank fills in so short a run. Scaling every share to fit any heap was left: on 4 GiB the store's own take 35%, and the index would get less than half the load needs.

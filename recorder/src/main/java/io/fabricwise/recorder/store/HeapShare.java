@@ -2,8 +2,9 @@ package io.fabricwise.recorder.store;
 
 /**
  * All that a node keeps on its heap for long, and how much each may take: a part of the heap, up to
- * a size. From 8 GiB on, they together leave half of it to requests and the collector. A smaller
- * heap relies on their not all being full.
+ * a size. From 8 GiB on, they together leave half of it to requests and the collector. From 6 GiB
+ * on, they stay under the 55% at which it begins to mark. A smaller heap relies on their not all
+ * being full.
  */
 public enum HeapShare {
   /** Entries that are not sealed yet. */
@@ -16,10 +17,10 @@ public enum HeapShare {
   BLOCKS(5, 512),
   FEW_KEYS(256),
   FORWARDING_INDEX(6),
-  FOLLOWED_TABLES(16, 512),
+  FOLLOWED_TABLES(16, 384),
   SHARED_TUPLES(64, 64),
-  SELECTS(16, 256),
-  DESTINATIONS(32, 256),
+  SELECTS(16, 128),
+  DESTINATIONS(32, 192),
   RECORDS_BY_ID(32, 48),
   QUIET_DEVICES(128, 48);
 

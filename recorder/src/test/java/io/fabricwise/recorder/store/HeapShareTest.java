@@ -13,4 +13,11 @@ class HeapShareTest {
     assertThat(Arrays.stream(HeapShare.values()).mapToLong(share -> share.bytesOf(heap)).sum())
         .isLessThanOrEqualTo(heap / 2);
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {6L << 30, 7L << 30, 8L << 30})
+  void theyStayUnderTheThresholdForMarking(long heap) {
+    assertThat(Arrays.stream(HeapShare.values()).mapToLong(share -> share.bytesOf(heap)).sum())
+        .isLessThan(heap * 55 / 100);
+  }
 }

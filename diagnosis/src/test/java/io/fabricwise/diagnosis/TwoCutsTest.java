@@ -1,5 +1,8 @@
 package io.fabricwise.diagnosis;
 
+import io.fabricwise.model.answer.CauseRelation;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,15 +22,15 @@ import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
-/** The records of real FRR routers, two of whose links were cut 270 ms apart (W3002). */
+/** The records of real FRR routers, two of whose links were cut a moment apart (W3002, W8351). */
 class TwoCutsTest {
   private static final Instant FIRST_LOSS = Instant.parse("2027-01-10T06:56:19.273822Z");
 
-  private static Answer whyWithRecordsThrough(Instant mark) throws IOException {
+  private static MemoryHistory recorded(String name, Instant mark) throws IOException {
     var history = new MemoryHistory();
     Map<StreamId, Long> began = new HashMap<>();
     try (var in =
-        new GZIPInputStream(TwoCutsTest.class.getResourceAsStream("/frr/two-cuts.jsonl.gz"))) {
+        new GZIPInputStream(TwoCutsTest.class.getResourceAsStream("/frr/" + name + ".jsonl.gz"))) {
       for (String line : new String(in.readAllBytes(), UTF_8).lines().toList()) {
         StateRecord record = RecordJson.record(Json.parse(line));
         if (record.time() <= Times.of(mark)) {
@@ -40,14 +43,35 @@ class TwoCutsTest {
     }
     began.forEach((stream, time) -> history.mark(stream, time, Times.of(mark)));
     history.advanceTo(Times.of(mark));
+    return history;
+  }
+
+  private static Answer whyWithRecordsThrough(Instant mark) throws IOException {
     return new Diagnoser()
-        .why(history, Question.of("17", "903").askedAt(FIRST_LOSS.plusMillis(1850)));
+        .why(recorded("two-cuts", mark), Question.of("17", "903").askedAt(FIRST_LOSS.plusMillis(1850)));
   }
 
   @Test
   void aWindowIsNotMadeToEndBetweenThem() throws IOException {
     assertThat(whyWithRecordsThrough(FIRST_LOSS.plusSeconds(2)).window().until())
         .isBefore(FIRST_LOSS);
+  }
+
+  /** The second cut's loss is at the dead link, and then at its spine, before the leaf has heard. */
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-01-10T22:43:43.810Z", "2027-01-10T22:43:43.820Z"})
+  void bothAreNamedWhereverReroutingHasGotTo(Instant until) throws IOException {
+    Answer answer =
+        new Diagnoser()
+            .why(
+                recorded("cuts-in-turn", until.plusSeconds(6)),
+                Question.of("17", "903").during(null, until));
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.causes())
+        .extracting(cause -> cause.vertex().toString())
+        .containsExactly("monitor/1/7", "monitor/1/8");
+    assertThat(answer.relation()).isEqualTo(CauseRelation.JOINT);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fabricwise.diagnosis.loss.tables;
 
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.StateRecord;
@@ -23,11 +24,52 @@ import java.util.Optional;
  */
 public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
 
-  /** Empty if none of the leaks is at a next hop that has only just died. */
+  /**
+   * Empty if none of the leaks is at a next hop that has only just died, or at a switch that has
+   * just lost its route that way. Rerouting may move a loss back a hop at a time.
+   */
   public static Optional<Rerouted> after(
       History history, Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
+    Optional<Rerouted> last = afterAStep(history, ancestry, leaks, spell, moment);
+    boolean withdrawn = false;
+    List<Leak> from = leaks;
+    for (Optional<Rerouted> next = last; next.filter(Rerouted::moved).isPresent(); ) {
+      last = next;
+      withdrawn |= from.stream().anyMatch(leak -> leak.site().outcome() == Outcome.NO_ROUTE);
+      from = next.get().leaks;
+      next = afterAStep(history, ancestry, from, spell, next.get().moment);
+    }
+    return withdrawn ? last.map(it -> it.atRest(history, ancestry)) : last;
+  }
+
+  /**
+   * A route goes a moment before its members do, which a replay that brings it back would use. So
+   * this is as late as rerouting may be, but well before any repair that ends the loss.
+   */
+  private Rerouted atRest(History history, Ancestry ancestry) {
+    List<StateRecord> failures =
+        Origins.of(ancestry, leaks.stream().flatMap(it -> it.begunBy().stream()).toList()).value();
+    long due =
+        failures.stream().mapToLong(StateRecord::time).min().orElse(0) + Durations.TRANSIENT - 1;
+    long later =
+        leaks.stream()
+            .mapToLong(leak -> Math.min(leak.path().until(), moment + (leak.to() - moment) / 2))
+            .reduce(due, Math::min);
+    return later > moment
+        ? new Rerouted(stillDown(history, failures, moment, later), leaks, moved)
+        : this;
+  }
+
+  private static Optional<Rerouted> afterAStep(
+      History history, Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
     PathHistory path = leaks.getFirst().path();
-    if (path.at(moment).failing().stream().allMatch(each -> Leak.death(each) == null)) {
+    List<Leak> withdrawn =
+        path.leaksDuring(moment, moment)
+            .filter(leak -> isMovedOn(ancestry, leak))
+            .filter(leak -> leaks.stream().anyMatch(own -> own.site().equals(leak.site())))
+            .toList();
+    if (withdrawn.isEmpty()
+        && path.at(moment).failing().stream().allMatch(each -> Leak.death(each) == null)) {
       return Optional.empty();
     }
     List<Leak> whole =
@@ -39,9 +81,11 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
         whole.stream()
             .filter(
                 leak ->
-                    path.at(moment).failing().stream()
-                        .anyMatch(
-                            each -> each.site().equals(leak.site()) && Leak.death(each) != null))
+                    withdrawn.contains(leak)
+                        || path.at(moment).failing().stream()
+                            .anyMatch(
+                                each ->
+                                    each.site().equals(leak.site()) && Leak.death(each) != null))
             .mapToLong(leak -> Math.min(leak.to(), leak.from() + Durations.TRANSIENT))
             .reduce(moment, Math::max);
     // Older loss must still be there, or its causes would drop out.
@@ -59,7 +103,9 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
                     .map(Entry::id)
                     .filter(Objects::nonNull)
                     .toList()));
-    List<StateRecord> failures = Origins.of(ancestry, deaths).value();
+    List<StateRecord> effects = new ArrayList<>(deaths);
+    withdrawn.forEach(leak -> effects.addAll(leak.begunBy()));
+    List<StateRecord> failures = Origins.of(ancestry, effects).value();
     long later = stillDown(history, failures, moment, unbroken);
 
     for (PathHistory.Phase phase : path.during(moment + 1, later)) {
@@ -87,6 +133,17 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
     return at > moment && !then.isEmpty()
         ? Optional.of(new Rerouted(at, then, whole.stream().allMatch(leak -> leak.to() <= at)))
         : Optional.empty();
+  }
+
+  /** Whether a failure took a switch's route, and its packets were soon lost at another instead. */
+  private static boolean isMovedOn(Ancestry ancestry, Leak leak) {
+    if (leak.site().outcome() != Outcome.NO_ROUTE
+        || leak.to() - leak.from() > Durations.TRANSIENT
+        || leak.path().leaksBeginningAt(leak.to()).isEmpty()) {
+      return false;
+    }
+    List<StateRecord> origins = Origins.of(ancestry, leak.begunBy()).value();
+    return !origins.isEmpty() && origins.stream().allMatch(Origins::isFailure);
   }
 
   /**

@@ -43,6 +43,8 @@ On C1400's history, on a busy machine:
 
 The time is CPU, not waiting: 215 waits for reads took 1.2 s of 30.
 
+After 7e1790c, four windows that end 1 to 500 ms into the lab's seed 16 took 1.3 to 3.6 s of CPU each when warm, and allocated 1.1 to 3.2 GB. `byAnotherCut` is 59% of that, in rules that are run whole, five deep, for each cut. Nothing was changed for it.
+
 **Left to try.** 95% of a replay's differences are empty, and are worked out again for each world.
 
 **Test.** Its script in checks/known-bugs is expected to fail. On `lab frr --seed 16`, a window that ends 1 ms after the loss began took 25 s, in one run with cores to spare. That may well become a minute on busy ones.

@@ -12,4 +12,7 @@
 
 **Cost.** After a deliberate change of that way, IPv6 answers are incomplete until the adapter is restarted.
 
-**What is left.** A way that went before the adapter started, or last read its inventory. The switch then looks like one that never carried discovery, and the answer states ARP as assumed.
+**Before the adapter started.** A flow that passes ARP from a port shows that its hosts look their neighbours up. So if an IPv6 rack's port has one, and no flow could pass its solicitations, that is a selective entry too.
+It costs the complete "no fault" for IPv6 of a rack that uses ARP beside fixed IPv6 neighbours. It was tested on flows' text, and not on Open vSwitch.
+
+**What is left.** The same without ARP, or on a switch further in. Those flows are also those of a sound fabric whose hosts are told their neighbours, so doubting them would leave its every answer incomplete. The answer states ARP as assumed.

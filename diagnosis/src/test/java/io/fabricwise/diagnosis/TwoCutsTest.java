@@ -1,8 +1,5 @@
 package io.fabricwise.diagnosis;
 
-import io.fabricwise.model.answer.CauseRelation;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,7 @@ import io.fabricwise.model.StreamId;
 import io.fabricwise.model.StreamKind;
 import io.fabricwise.model.Times;
 import io.fabricwise.model.answer.Answer;
+import io.fabricwise.model.answer.CauseRelation;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.codec.RecordJson;
@@ -21,6 +19,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The records of real FRR routers, two of whose links were cut a moment apart (W3002, W8351). */
 class TwoCutsTest {
@@ -48,7 +48,9 @@ class TwoCutsTest {
 
   private static Answer whyWithRecordsThrough(Instant mark) throws IOException {
     return new Diagnoser()
-        .why(recorded("two-cuts", mark), Question.of("17", "903").askedAt(FIRST_LOSS.plusMillis(1850)));
+        .why(
+            recorded("two-cuts", mark),
+            Question.of("17", "903").askedAt(FIRST_LOSS.plusMillis(1850)));
   }
 
   @Test
@@ -57,7 +59,9 @@ class TwoCutsTest {
         .isBefore(FIRST_LOSS);
   }
 
-  /** The second cut's loss is at the dead link, and then at its spine, before the leaf has heard. */
+  /**
+   * The second cut's loss is at the dead link, and then at its spine, before the leaf has heard.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"2027-01-10T22:43:43.810Z", "2027-01-10T22:43:43.820Z"})
   void bothAreNamedWhereverReroutingHasGotTo(Instant until) throws IOException {

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +67,36 @@ final class Solicitations {
                             || open.stream().anyMatch(flow -> hides(drop, flow)))
                 .map(drop -> drop.key() + " drops IPv6 neighbour solicitations"))
         .distinct()
-        .map(Solicitations::entry)
+        .map(text -> entry(text, true))
         .toList();
+  }
+
+  /**
+   * An entry for each port of an IPv6 rack that has a way for ARP and none for solicitations. Its
+   * hosts look their neighbours up, so that way has gone, though perhaps before the first listing.
+   */
+  static Stream<Tuple> lackingBesideArp(Collection<Flow> discoveryFlows, Wiring wiring) {
+    return wiring.peers().stream()
+        .filter(peer -> peer.racks().stream().anyMatch(Prefix::v6))
+        .flatMap(peer -> wiring.portTo(peer).stream())
+        .map(Port::number)
+        .filter(port -> passes(discoveryFlows, port, match -> match.ethType() == Match.ARP))
+        .filter(port -> !passes(discoveryFlows, port, Solicitations::mayTakeThem))
+        .map(port -> "no flow passes IPv6 neighbour solicitations from port " + port)
+        .map(text -> entry(text, false));
+  }
+
+  private static boolean passes(Collection<Flow> flows, String port, Predicate<Match> takes) {
+    return flows.stream()
+        .filter(flow -> flow.effect().kind() != Kind.DROP)
+        .map(flow -> flow.key().match())
+        .filter(match -> match.inPort().isEmpty() || match.inPort().equals(port))
+        .anyMatch(takes);
+  }
+
+  private static boolean mayTakeThem(Match match) {
+    Prefix dst = match.dst();
+    return match.ethType() != Match.ARP && (dst == null || dst.overlaps(SOLICITED_NODE));
   }
 
   private static boolean takesThem(Flow flow) {
@@ -99,9 +128,11 @@ final class Solicitations {
     return wide == null || (narrow != null && wide.contains(narrow));
   }
 
-  private static Tuple entry(String text) {
+  private static Tuple entry(String text, boolean onEveryPath) {
     Tuple entry = Caveats.selective(text, text, Map.of("prefix", MULTICAST.withLength(0)));
     return Tuple.of(
-        entry.relation(), Map.of("name", text, Relations.DISCOVERY, true), entry.valueFields());
+        entry.relation(),
+        Map.of("name", text, Relations.DISCOVERY, onEveryPath),
+        entry.valueFields());
   }
 }

@@ -94,11 +94,21 @@ class BelowIpTest {
     assertThat(selective()).singleElement().asString().contains("drops IPv6 neighbour");
   }
 
-  /** Nothing tells this switch from one that never carried them. */
+  @ParameterizedTest
+  @ValueSource(strings = {PASS, "priority=0,actions=normal", "icmp6,actions=output:2"})
+  void aWayThatWentBeforeTheFirstListingIsMissedBesideThatForArp(String way) {
+    start("priority=30,arp,in_port=1,actions=output:2");
+    assertThat(selective()).singleElement().asString().contains("no flow passes IPv6 neighbour");
+
+    apply(way, false);
+    assertThat(selective()).isEmpty();
+  }
+
+  /** Nothing tells this switch from one whose hosts are told their neighbours. */
   @Test
   @ExpectedToFail(value = "N7050, before the adapter starts", withExceptions = AssertionError.class)
-  void aWayThatWentBeforeTheFirstListingIsMissedToo() {
-    start("priority=30,arp,in_port=1,actions=output:2");
+  void soIsOneWhereThereIsNoArp() {
+    start("priority=30,ipv6,ipv6_dst=fd00:2::/64,actions=output:2");
 
     assertThat(selective()).isNotEmpty();
   }

@@ -74,6 +74,27 @@ record LookAhead(Known<Explained> then, long moment, String device) {
   }
 
   /**
+   * While a withdrawal is on its way, an undo that opens another way leaves some packets on the old
+   * one. So only the loss at rest shows that an earlier change is a cause too.
+   */
+  static Known<Explained> withJointCauses(
+      Known<Explained> found, Known<Explained> atRest, long moment) {
+    Findings later = atRest.value().findings();
+    List<RootCause> first = found.value().findings().causes();
+    if (later.relation() == CauseRelation.JOINT
+        && later.causes().size() > first.size()
+        && later.causes().containsAll(first)
+        && later.causes().stream().allMatch(cause -> Times.of(cause.time()) <= moment)) {
+      return new Known<>(atRest.value(), lacksOfBoth(found, atRest));
+    }
+    List<MissingEvidence> lacks = new ArrayList<>(found.lacks());
+    atRest.lacks().stream()
+        .filter(it -> it.missing().reason() == Reason.LAGGING)
+        .forEach(lacks::add);
+    return new Known<>(found.value(), lacks);
+  }
+
+  /**
    * A failure whose undo alone ended the loss at the moment stays a cause, whatever failed since.
    */
   private Known<Explained> withTheBug(Known<Explained> after) {

@@ -1,6 +1,5 @@
 package io.fabricwise.diagnosis.loss.tables;
 
-import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.diagnosis.read.Ancestry;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.StateRecord;
@@ -8,6 +7,7 @@ import io.fabricwise.model.Tuple;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.KeyFilter;
 import io.fabricwise.model.history.Read;
+import io.fabricwise.model.packet.Outcome;
 import io.fabricwise.rules.forwarding.Entry;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,22 +24,33 @@ import java.util.Optional;
  */
 public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
 
-  /**
-   * Empty if none of the leaks is at a next hop that has only just died, or at a switch that has
-   * just lost its route that way. Rerouting may move a loss back a hop at a time.
-   */
+  /** Empty if none of the leaks is at a next hop that has only just died. */
   public static Optional<Rerouted> after(
       History history, Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
-    Optional<Rerouted> last = afterAStep(history, ancestry, leaks, spell, moment);
-    boolean withdrawn = false;
-    List<Leak> from = leaks;
-    for (Optional<Rerouted> next = last; next.filter(Rerouted::moved).isPresent(); ) {
-      last = next;
-      withdrawn |= from.stream().anyMatch(leak -> leak.site().outcome() == Outcome.NO_ROUTE);
-      from = next.get().leaks;
-      next = afterAStep(history, ancestry, from, spell, next.get().moment);
+    return afterAStep(history, ancestry, leaks, List.of(), spell, moment);
+  }
+
+  /** Empty unless withdrawals go on to move the loss back towards its source, a hop at a time. */
+  public static Optional<Rerouted> afterWithdrawals(
+      History history, Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
+    Optional<Rerouted> last = Optional.empty();
+    Optional<Rerouted> next = Optional.of(new Rerouted(moment, leaks, true));
+    while (next.isPresent()) {
+      Rerouted now = next.get();
+      List<Leak> withdrawn =
+          leaks
+              .getFirst()
+              .path()
+              .leaksDuring(now.moment, now.moment)
+              .filter(leak -> isMovedOn(ancestry, leak))
+              .filter(leak -> now.leaks.stream().anyMatch(own -> own.site().equals(leak.site())))
+              .toList();
+      next =
+          afterAStep(history, ancestry, now.leaks, withdrawn, spell, now.moment)
+              .filter(Rerouted::moved);
+      last = withdrawn.isEmpty() || next.isEmpty() ? last : next;
     }
-    return withdrawn ? last.map(it -> it.atRest(history, ancestry)) : last;
+    return last.map(it -> it.atRest(history, ancestry));
   }
 
   /**
@@ -60,14 +71,17 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
         : this;
   }
 
+  /**
+   * @param withdrawn those of the leaks that rerouting is about to move on, though at no dead hop
+   */
   private static Optional<Rerouted> afterAStep(
-      History history, Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
+      History history,
+      Ancestry ancestry,
+      List<Leak> leaks,
+      List<Leak> withdrawn,
+      Spell spell,
+      long moment) {
     PathHistory path = leaks.getFirst().path();
-    List<Leak> withdrawn =
-        path.leaksDuring(moment, moment)
-            .filter(leak -> isMovedOn(ancestry, leak))
-            .filter(leak -> leaks.stream().anyMatch(own -> own.site().equals(leak.site())))
-            .toList();
     if (withdrawn.isEmpty()
         && path.at(moment).failing().stream().allMatch(each -> Leak.death(each) == null)) {
       return Optional.empty();

@@ -33,16 +33,20 @@ public record Rerouted(long moment, List<Leak> leaks, boolean moved) {
   /** Empty unless withdrawals go on to move the loss back towards its source, a hop at a time. */
   public static Optional<Rerouted> afterWithdrawals(
       History history, Ancestry ancestry, List<Leak> leaks, Spell spell, long moment) {
+    List<Leak> movedOn =
+        leaks
+            .getFirst()
+            .path()
+            .leaksDuring(moment, moment + Durations.TRANSIENT)
+            .filter(leak -> isMovedOn(ancestry, leak))
+            .toList();
     Optional<Rerouted> last = Optional.empty();
     Optional<Rerouted> next = Optional.of(new Rerouted(moment, leaks, true));
-    while (next.isPresent()) {
+    while (next.isPresent() && !movedOn.isEmpty()) {
       Rerouted now = next.get();
       List<Leak> withdrawn =
-          leaks
-              .getFirst()
-              .path()
-              .leaksDuring(now.moment, now.moment)
-              .filter(leak -> isMovedOn(ancestry, leak))
+          movedOn.stream()
+              .filter(leak -> leak.covers(now.moment))
               .filter(leak -> now.leaks.stream().anyMatch(own -> own.site().equals(leak.site())))
               .toList();
       next =

@@ -13,6 +13,7 @@ import io.fabricwise.model.packet.Outcome;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** C7400. Routes follow a rack that moves, a moment later. Then nothing is on its way any more. */
 class MovedRackTest {
@@ -34,6 +35,24 @@ class MovedRackTest {
 
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.causes()).map(RootCause::headline).containsExactly("net.conf:1 was added");
+  }
+
+  /**
+   * The old switch has yet to say that the rack has gone, which casts no doubt on earlier times.
+   */
+  @Test
+  @ExpectedToFail(value = "C8352", withExceptions = AssertionError.class)
+  void aWindowThatIsMadeToEndBeforeTheMoveIsComplete() {
+    Story story =
+        new Story(2, Map.of("leaf-2", 0.3), List.of(), List.of(new Step.Move(20.9, 2, "leaf-3")));
+    Answer answer =
+        new Diagnoser()
+            .why(
+                new Recording(story, 40)
+                    .at(21.1, (device, _) -> device.equals("leaf-2") ? 20.5 : 21.1),
+                Question.of("1", "2").during(instant(1), null));
+
+    assertThat(answer.missing()).isEmpty();
   }
 
   @Test

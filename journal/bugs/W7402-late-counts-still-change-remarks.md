@@ -17,7 +17,7 @@
 **Fix.** Both now return them, and an answer waits for those that are on their way. `Outages.lacksToList` says what could divide, date or excuse some outages, for the way there and the way back alike.
 The last seed was the law's mistake: it excused silent loss beside an open fault, but not the `missing` entry that says so.
 
-Of 500 unused seeds from 83510000, 5,156 early answers were complete, and none differed.
+Of 500 unused seeds from 83510000, 5,156 early answers were complete, and none differed. Of 300 more, 3 of 3,060 did, all by [W8353](W8353-transient-before-a-shortened-window.md).
 
 **Not taken.** Waiting for every count that was read. That would also hold up an open fault that has nothing else to list.
 

@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What must hold of {@code why} on any history, with no oracle to say what the answer is. {@code
@@ -138,6 +139,13 @@ class LawsTest {
             LongStream.of(75_600_064, 75_600_257, 75_700_373, 75_800_282, 76_000_098, 76_000_244)
                 .mapToObj(Trial::new)
                 .flatMap(trial -> breaches(trial, LawsTest::withLateData, new AtomicInteger())))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "W8353", withExceptions = AssertionError.class)
+  void norIsATransientListedThatEndedBeforeTheWindowBegan() {
+    assertThat(breaches(new Trial(83_520_195), LawsTest::withLateData, new AtomicInteger()))
         .isEmpty();
   }
 

@@ -4,14 +4,15 @@
 
 **How it showed.** The spines' agents crashed for 2 s. A question with the default window then took 2,897 reads and 86 ms, for 26 and 11.
 
-**Causes.** There were four, each of about 176 reads or traces:
+**Causes.** Each cost something for every spine:
 
 - The index refused a device for any span with a gap, so all its tables were read.
 - Each spine's restatement was traced, though it moved no packet.
+- At each edge of each gap, all the unknown switches were listed.
 - Each spine with a gap was asked for its counts, to fill in `traffic`.
 - Each was asked again, with a check of its peers, whether a late spool had filled the gap.
 
-**Fix.** The index serves the span, and opens it before the gap if it begins in one. While no packet is lost, a restatement that forwards alike is not traced. The spines' counts are read only if the others' do not add up. Of the gaps that an answer names, 16 are checked. See [one tracer](../decisions/one-tracer.md).
+**Fix.** The index serves the span, and opens it before the gap if it begins in one. While no packet is lost, a restatement that forwards alike is not traced. Unknown switches are listed only when they are wanted. The spines' counts are read only if the others' do not add up. Of the gaps that an answer names, 16 are checked. See [one tracer](../decisions/one-tracer.md).
 
 **Tests.** `GapsAndFloorsTest.aGapOnEverySpineCostsNoTable` and the three after it.
 

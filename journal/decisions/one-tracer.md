@@ -26,6 +26,10 @@ One node in one process, with its real store, feed, caches and sweeps, on the 75
 | Every spine had a gap | Before | 3,166, 100 | 1,881, 76 |
 | | Index across it, restatements skipped, no counts from spines | 306, 16 | 50, 25 |
 | | 16 gaps checked for spools | 31, 12 | 50, 23 |
+| Each spine's gap has its own edges | As above | 30, 29 | 49, 29 |
+| | The unknown switches of each step are not listed | 30, 13 | 49, 25 |
+| And the faults stand through it | As above | | 638, 74 |
+| | Restatements' records are read only when wanted | | 363, 64 |
 | The floor is in the window | Before | 525, 85 | 689, 93 |
 | | Quiet tables from the index, and classes | 430, 44 | 633, 72 |
 | | Retagged routes stand; no second trace with nothing to date | 27, 10 | 659, 73 |
@@ -34,6 +38,8 @@ One node in one process, with its real store, feed, caches and sweeps, on the 75
 | | Classes from the store | 320, 22 | 239, 29 |
 | | Quiet tables from the index | 308, 18 | 238, 25 |
 | | Routes in one round: 3.0 and 3.3 rounds in all | 308, 13 to 17 | 238, 19 to 22 |
+
+On another seed, with three hours of history, a floor 55 s ago and a window over all of it, a healthy pair took 35 to 87 reads and 12 to 19 ms, and a new fault 46 and 25. Every answer was that of a node without an index.
 
 ## Options that were not taken
 
@@ -55,11 +61,13 @@ Old and new code gave the same JSON for 800 of 800 generated questions, half of 
 
 - That deciding switches alone was the cliff. It was a quarter of it. The rest was reads, and the layers above them.
 - That tables were all of a gap's cost. The spines' counts and the check for spools were 400 more reads.
+- That the process's gaps were like real ones. They all had the same edges, and so hid a quadratic loop that a profile of real nodes showed.
 - That a fault below the floor was costly because of its dating. Most of it was a search for a loss that did not exist.
 
 ## What stands in the way
 
 - A fault from below the floor costs twice the usual, for the 186 route reads that date it. Only the store knows when a route was last retagged.
+- A fault that stands through every spine's gap costs three times the usual. Each restatement begins a phase, and the search for causes reads across the gaps, which no node keeps.
 - A window before the index costs those 372 reads of routes: 13 to 17 ms, for a least of about 8.
 - A copy that is behind its replica, or whose device restarted below the floor, is still left to the store whole. Its switch joins a class, but a healthy pair with no index at all takes 35 ms and 13 rounds.
 - With everything in the index, tracing is a tenth of a question's CPU, and no part of it is over 5%.

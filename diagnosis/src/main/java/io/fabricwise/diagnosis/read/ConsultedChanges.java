@@ -9,8 +9,10 @@ import com.google.common.collect.Lists;
 import io.fabricwise.model.RecordId;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.StateRecord;
+import io.fabricwise.model.history.Coverage;
 import io.fabricwise.model.history.History;
 import io.fabricwise.model.history.Lookup;
+import io.fabricwise.model.history.Read;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -130,13 +132,22 @@ final class ConsultedChanges {
 
   /** Null unless the index lacks its ids, and that instant alone shows its records. */
   private RouteChanges.@Nullable Moment momentOf(Changed change) {
-    RecordedDevice device = devices.apply(change.table().select().device());
-    return marks != null
-            && change.lacksIds()
-            && device.unbrokenFrom < change.time()
-            && change.time() <= requireNonNull(device.coverage).completeThrough()
-        ? RouteChanges.Moment.of(change.table().select(), device.lastLife, change.time())
+    Read.Select table = change.table().select();
+    long time = change.time();
+    Coverage known = devices.apply(table.device()).coverage;
+    if (marks == null || known == null || !change.lacksIds()) {
+      return null;
+    }
+    long life = known.incarnationAt(time);
+    return known.unknownDuring(time - 1, time).isEmpty()
+            && known.incarnationAt(Math.max(time - 1, known.began())) == life
+        ? RouteChanges.Moment.of(table, life, time)
         : null;
+  }
+
+  /** Such a one takes a read across its gap, which no node keeps. */
+  private boolean isRestated(Changed change) {
+    return change.lacksIds() && momentOf(change) == null;
   }
 
   /** Null if they have to be read. */
@@ -155,7 +166,7 @@ final class ConsultedChanges {
     for (Changed change : wanted) {
       List<StateRecord> own = atHand(change);
       if (own == null) {
-        fetchChangesFrom(wanted.getFirst().time());
+        fetchChangesFrom(wanted.getFirst().time(), Iterables.any(wanted, this::isRestated));
       }
       found.addAll(own == null ? requireNonNull(atHand(change)) : own);
     }
@@ -163,7 +174,7 @@ final class ConsultedChanges {
   }
 
   /** Whoever wants one change soon wants the later ones, but seldom the first tables. */
-  private void fetchChangesFrom(long from) {
+  private void fetchChangesFrom(long from, boolean withRestated) {
     List<Changed> later = new ArrayList<>();
     Set<RouteChanges.Moment> unread = new LinkedHashSet<>();
     changes
@@ -173,9 +184,9 @@ final class ConsultedChanges {
               for (TableTimeline table : all) {
                 Changed change = new Changed(table, time);
                 RouteChanges.Moment moment = momentOf(change);
-                if (moment == null) {
+                if (moment == null && (withRestated || !change.lacksIds())) {
                   later.add(change);
-                } else if (atHand(change) == null) {
+                } else if (moment != null && atHand(change) == null) {
                   unread.add(moment);
                 }
               }

@@ -2,8 +2,8 @@ package io.fabricwise.diagnosis.loss.tables;
 
 import com.google.common.collect.ForwardingSet;
 import com.google.common.collect.Iterables;
-import io.fabricwise.model.history.Reason;
 import io.fabricwise.model.history.Coverage;
+import io.fabricwise.model.history.Reason;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

@@ -2,7 +2,7 @@
 
 **Found by** a model that profiled questions across a floor.
 
-**How it showed.** A filter came at second 4 and stayed, and a sweep put the floor at second 29. The counts of that time were still kept. A complete answer dated the loss to second 4, and also listed an `earlier` loss from 4 that had ended at 29. After a withdrawal it could list a silent loss instead. Of 175 such answers, 174 had one.
+**How it showed.** A filter came at second 4 and stayed, and a sweep put the floor at second 29. The counts of that time were still kept. A complete answer dated the loss to second 4, and also listed an `earlier` loss from 4 that had ended at 29. After a withdrawal it could list a silent loss instead. All 174 such answers had one.
 
 **Cause.** The trace shows all that came below the floor as if it had come at the floor. The counts were compared with that, so the drops before it looked unexplained. Only outages were dated with what sweeps had left.
 

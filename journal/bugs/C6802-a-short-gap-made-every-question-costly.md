@@ -14,6 +14,6 @@
 
 **Fix.** The index serves the span, and opens it before the gap if it begins in one. While no packet is lost, a restatement that forwards alike is not traced. Unknown switches are listed only when they are wanted. The spines' counts are read only if the others' do not add up. Of the gaps that an answer names, 16 are checked. See [one tracer](../decisions/one-tracer.md).
 
-**Tests.** `GapsAndFloorsTest.aGapOnEverySpineCostsNoTable` and the three after it.
+**Tests.** `GapsAndFloorsTest.aGapOnEverySpineCostsNoTable` and the three after it. In the script a question then took 49 reads and 24 ms, for 36 and 15 from after the gap.
 
 **Cost.** An answer that names more than 16 gaps may name one that a spool has just filled, until the feed's next tick. It is incomplete either way.

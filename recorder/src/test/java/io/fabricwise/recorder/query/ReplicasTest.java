@@ -17,7 +17,7 @@ class ReplicasTest {
     assertThat(toRead(Set.of("a"))).startsWith("a");
   }
 
-  /** C8202: the node that is being drained was the only one that had caught up. */
+  /** C8200: the node that is being drained was the only one that had caught up. */
   @Test
   void aNodeThatTakesShardsOverIsReadLastOnlyForThose() {
     List<String> names = List.of("a", "b", "c");

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Decides when this replica may skip counts or packets that have expired on a peer. That peer may
@@ -42,8 +43,9 @@ final class Skips {
     this.replica = replica;
   }
 
-  void followMap() {
-    spans.clear();
+  /** For the streams whose shards have other holders now. */
+  void forget(Predicate<StreamId> streams) {
+    spans.keySet().removeIf(streams);
   }
 
   /** Notes what the peer holds, and says whether its copy begins after a hole. */

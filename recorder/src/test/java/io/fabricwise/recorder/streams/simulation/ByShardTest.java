@@ -128,7 +128,7 @@ class ByShardTest extends Story {
     cluster.network.filter =
         (from, to, message) -> {
           if (to.equals(d.name) && message.hasCopies()) {
-            long wait = time.between(200 * MILLISECOND, 400 * MILLISECOND);
+            long wait = time.between(500 * MILLISECOND, 800 * MILLISECOND);
             time.after(wait, () -> d.inProcess(node -> node.receive(from, message)));
             return null;
           }

@@ -11,3 +11,5 @@
 **Tests.** `ByShardTest.aCheckDoesNotWait*`. [C8205](C8205-tails-went-back-and-forth-beside-an-emptied-node.md) is the rest of this case.
 
 **Cost.** A check that cannot succeed no longer fetches what is in flight. Its devices were uncertain before, too.
+
+**The script again.** On eight idle cores none was refused, and the median wait was 55 to 100 ms. On cores that other work had overloaded, 46 were refused in the 30 s.

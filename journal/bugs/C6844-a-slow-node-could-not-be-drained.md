@@ -9,3 +9,5 @@
 **Tests.** `ByShardTest.aNodeThatIsDrainedBecauseItIsSlow*` and `PaceOfDebtsTest`.
 
 **Cost.** A drain no longer gives way fully to an overload.
+
+**The script again.** All 153 shards moved in 8 s, and all 515 answers were right.

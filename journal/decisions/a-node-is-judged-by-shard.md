@@ -38,10 +38,12 @@ Packets were yielding to state, for a time that follows the slowest round, which
 **The floor is half of the writes,** and not twice. Shards are copied in turn, so any rate ends. Twice the writes would have been 144 MB/s into each node at full load, however late the changes were. The prototype also raised the ceiling to 100 MB/s a peer.
 
 **A move takes one reader,** on a node that has three quarters of its share. With the first step alone, a drain at full size moved no shard in 190 s, and raised the recorders' cores from 19 to 24 while questions were refused. Recording goes first on a node, so the delay does not show what copying takes from questions.
-A node that is being filled uses all its readers, and so does one that replaces a lost node. This limit was not measured at full size.
+A node that is being filled uses all its readers, and so does one that replaces a lost node.
+With all the steps, and other work on questions, a drain at full size refused nothing, and moved 139 of 154 shards in 230 s. The p99 wait of each 30 s was 0.5 to 1.4 s. That is one run.
 
 ## What stands in the way
 
+- **Taking that node back collapsed the cluster** in the same run: [C8208](../bugs/C8208-a-drained-nodes-return-collapses-the-cluster.md).
 - **A copy of state is checked and indexed again,** at about 2 µs a record. So a refill runs at 15 to 20 MB/s as stored, where 200 is wanted. [Shipping the indexes](catching-up-in-seconds.md#not-built) is still not built.
 - **A returned node cannot vote on a stream until it has all of it.** With a second node starved meanwhile, acknowledgements waited 12 s at full load. [C8207](../bugs/C8207-a-node-caught-up-at-its-slowest-peers-pace.md) shortens that time. Taking the newest records first would end it, but each hash rests on the one before.
 - **A restart serves after 5.6 s** at full load, where 5 is wanted. It listens after 4.7 s, so nearly all of that comes before the protocol. It still stands by until its packets are copied.

@@ -2,25 +2,20 @@
 """A slow node is drained under load. docs/operations.md: "Recording and questions go on throughout".
 
 Five nodes answer 150 questions a second. Node e is stopped and continued in short turns, which the cluster bears.
-Then e is drained, and gets slower still once shards are being handed over, which keeps the handovers open (C6844).
-A node with any shard in a handover stops telling of all its devices. So every question reads the store, and many are refused.
+Then e is drained, and gets slower still.
+The nodes go on answering from memory, but on full cores many questions are still refused.
 The control leaves out the drain. It needs 8 cores and 12 GiB, and takes three and a half minutes.
 """
-
-import time
-from collections import Counter
 
 from moves_lib import (
     CONTROL,
     Cluster,
     Run,
-    SetupFailed,
     Watch,
     busy_fabric,
     handovers,
     judge_load,
     run,
-    say,
     slow_down,
 )
 
@@ -36,19 +31,6 @@ def main():
     load.until(DRAIN)
     if not CONTROL:
         cluster.fw("node", "drain", "e", "--no-wait")
-        # The first to move have no packets, and are done at once.
-        load.until(load.second() + 3)
-        while (
-            sum(
-                count >= 3
-                for count in Counter(shard["move"]["to"] for shard in handovers(cluster)).values()
-            )
-            < 3
-        ):
-            if load.second() > END - 25:
-                raise SetupFailed("three nodes never had handovers at once")
-            time.sleep(0.05)
-        say(f"handovers are open at {load.second():.0f} s")
     turns[:] = 0.4, 0.08
     load.until(END - 3)
     moves = f"{cluster.nodes().get('e', {}).get('shards')} shards left on e, {len(handovers(cluster))} in a handover"

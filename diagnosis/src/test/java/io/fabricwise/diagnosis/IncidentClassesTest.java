@@ -19,6 +19,8 @@ import io.fabricwise.model.answer.RootCause;
 import io.fabricwise.model.history.MemoryHistory;
 import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -30,6 +32,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An incident of over 256 pairs is explained once, but for the pairs that have another cause. */
 class IncidentClassesTest {
@@ -167,6 +170,30 @@ class IncidentClassesTest {
         listAt(kept, 60), tuple(Set.of(wall), PAIRS - 1), tuple(Set.of(wall, behind), 1L));
   }
 
+  /** W8500. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsALinkThatGoesOnTheSwitchThatDrops(boolean fails) {
+    List.of("0-0", "0-1", "1-0", "1-1").forEach(it -> site("agg-" + it, WALLED));
+    RecordId wall = app.put(30, WALL);
+    RecordId cut = fabric.at(45).addLine(77);
+    for (String agg : List.of("agg-0-0", "agg-0-1")) {
+      var _ =
+          fails
+              ? fabric.derive(agg, TinyFabric.portDown("tor-10"), cut)
+              : fabric.underive(agg, Tuple.of("link", Map.of("peer", "tor-10"), Map.of()), cut);
+    }
+    IncidentList list = listAt(new Diagnoser(), 60);
+    Answer answer =
+        new Diagnoser().why(fabric.history, Question.of("30", "10").during(list.window()));
+    assertThat(ids(answer.causes())).containsExactlyInAnyOrder(wall, cut);
+    assertThat(list.incidents())
+        .filteredOn(row -> ids(row.causes()).equals(Set.of(wall, cut)))
+        .extracting(Incident::pairs)
+        // A port that is down also stops rack 10's packets to the seven other walled racks.
+        .containsExactly(RACKS - 1L + (fails ? 7 : 0));
+  }
+
   @Test
   void soIsALineThatAltersNoTableSinceItsEntryIsThereAlready() {
     wallEachSource();
@@ -226,7 +253,13 @@ class IncidentClassesTest {
                   at("sink", device, rack(dst)),
                   at("again", site.text("at"), site.prefix("dst")))
               .get(random.nextInt(3));
-      if (lines.size() > 1 && random.nextInt(4) == 0) {
+      if (second > wallAt && random.nextInt(4) == 0) {
+        int end = random.nextBoolean() ? src : dst;
+        List<String> link = Arrays.asList("tor-" + end, "agg-" + end % 2 + "-" + random.nextInt(2));
+        Collections.shuffle(link, random);
+        RecordId cut = fabric.at(second).addLine(second);
+        fabric.derive(link.getFirst(), TinyFabric.portDown(link.getLast()), cut);
+      } else if (lines.size() > 1 && random.nextInt(4) == 0) {
         app.remove(second, lines.remove(random.nextInt(lines.size())));
       } else if (!lines.contains(line)) {
         lines.add(line);
@@ -249,7 +282,12 @@ class IncidentClassesTest {
       }
     }
     if (list.complete()) {
-      List<Incident> open = list.incidents().stream().filter(it -> it.ended() == null).toList();
+      // A port that is down breaks other pairs too.
+      List<Incident> open =
+          list.incidents().stream()
+              .filter(it -> it.ended() == null)
+              .filter(it -> it.example().dst() / 8 == 1 || said.contains(ids(it.causes())))
+              .toList();
       assertThat(open)
           .extracting(row -> ids(row.causes()))
           .containsExactlyInAnyOrderElementsOf(said.elementSet());

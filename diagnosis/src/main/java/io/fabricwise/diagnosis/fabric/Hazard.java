@@ -1,5 +1,7 @@
 package io.fabricwise.diagnosis.fabric;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fabricwise.diagnosis.read.SwitchChange;
 import io.fabricwise.diagnosis.trace.Probe;
 import io.fabricwise.model.Prefix;
@@ -9,7 +11,9 @@ import io.fabricwise.rules.forwarding.AddressSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -45,6 +49,9 @@ public final class Hazard {
 
   /** Those that other pairs may pass than the ones of their own racks. */
   private final BitSet inTransit = new BitSet(0);
+
+  /** For a change of wiring, which endangers other destinations at each switch. */
+  final Map<SwitchTables, RoaringBitmap> destinationsAt = new HashMap<>(0);
 
   private long heard;
   private long lastLifted;
@@ -117,9 +124,16 @@ public final class Hazard {
 
   /** The pairs that may meet some of its changes. */
   public RoaringBitmap pairsAt(List<Spot> some) {
-    if (some.isEmpty()) {
-      return new RoaringBitmap();
+    if (entry.dst() != null) {
+      return some.isEmpty() ? new RoaringBitmap() : pairsAt(some, destinations);
     }
+    return RoaringBitmap.or(
+        some.stream()
+            .map(spot -> pairsAt(List.of(spot), requireNonNull(destinationsAt.get(spot.at))))
+            .iterator());
+  }
+
+  private RoaringBitmap pairsAt(List<Spot> some, RoaringBitmap toward) {
     RoaringBitmap sources = RoaringBitmap.bitmapOfRange(0, racks.size());
     if (entry.entry().tuple().find("src") instanceof Prefix src) {
       Racks.Senders senders = racks.senders(AddressSet.of(src));
@@ -131,7 +145,7 @@ public final class Hazard {
     some.forEach(spot -> spot.at.ends.forEach(ends::add));
     RoaringBitmap own = RoaringBitmap.and(sources, ends);
     RoaringBitmap pairs = new RoaringBitmap();
-    for (int dst : destinations) {
+    for (int dst : toward) {
       racks.addPairs(anyMay || ends.contains(dst) ? sources : own, dst, pairs);
     }
     return pairs;

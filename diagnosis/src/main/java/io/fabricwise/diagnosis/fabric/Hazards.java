@@ -1,15 +1,21 @@
 package io.fabricwise.diagnosis.fabric;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.diagnosis.read.SwitchChange;
 import io.fabricwise.model.Relations;
 import io.fabricwise.model.Tuple;
-import io.fabricwise.model.packet.Outcome;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -104,10 +110,22 @@ public final class Hazards {
         List.copyOf(standing.get(key)).forEach(hazard -> lift(hazard, at, time));
       }
     }
+    Set<SwitchTables> rewired = new LinkedHashSet<>();
+    ListMultimap<SwitchTables, SwitchChange> wiring = LinkedListMultimap.create(1);
     for (SwitchChange change : changes) {
-      takeEntry(change, heard);
+      SwitchTables at = fabric.named(change.device());
+      if (ofWiring.containsKey(at)) {
+        rewired.add(at);
+      }
+      if (fabric.place(change.entry().tuple()).dst() != null) {
+        takeEntry(change, heard);
+      } else {
+        wiring.put(at, change);
+        fabric.alsoTouchedBy(change.entry().tuple()).forEach(it -> wiring.put(it, change));
+      }
     }
-    Set<SwitchTables> rewired = new HashSet<>();
+    wiring.keySet().stream().filter(ofWiring::containsKey).forEach(rewired::add);
+    wiring.asMap().forEach((at, own) -> takeHidden(at, own, heard));
     touched.forEach(
         (dst, some) ->
             some.forEach(
@@ -115,16 +133,43 @@ public final class Hazards {
                   if (ofWiring.containsKey(at)) {
                     rewired.add(at);
                   }
+                  noteFormerWay(at, dst, was.before());
                   if (losing[dst] > 0 && at.deadBy.isEmpty() && isWorse(at, dst, was)) {
                     add(was.by(), at, dst, heard);
                   }
                 }));
     for (SwitchTables at : rewired) {
-      ofWiring.get(at).removeIf(hazard -> isRerouted(hazard, at, time));
+      Rewiring now = new Rewiring(fabric, at);
+      ofWiring.get(at).removeIf(hazard -> isRerouted(hazard, at, now, time));
     }
     if (size > MOST_SPOTS) {
       forget(hazard -> size > MOST_SPOTS / 2 && hazard.to() != Hazard.OPEN);
       forget(_ -> size > MOST_SPOTS * 3 / 4);
+    }
+  }
+
+  private void noteFormerWay(SwitchTables at, int dst, Way before) {
+    if (!at.ends.isEmpty()) {
+      return;
+    }
+    if (fabric.way(at, dst).next.length > 0) {
+      at.formerWays.remove(dst);
+    } else if (before.next.length > 0) {
+      at.formerWays.put(dst, before);
+    }
+  }
+
+  /** A change of wiring alters no way that ends before it. */
+  private void takeHidden(SwitchTables at, Collection<SwitchChange> changes, long heard) {
+    Rewiring now = new Rewiring(fabric, at);
+    for (int dst = 0; dst < losing.length && at.carriesPackets() && at.deadBy.isEmpty(); dst++) {
+      if (losing[dst] > 0 && now.hidesWayTo(dst)) {
+        for (SwitchChange change : changes) {
+          if (now.mayLose(change, dst)) {
+            add(change, at, dst, heard);
+          }
+        }
+      }
     }
   }
 
@@ -218,11 +263,12 @@ public final class Hazards {
         ofWiring.put(at, hazard);
       }
     }
-    hazard.destinations.add(dst);
-    versions[dst]++;
-    for (int rewritten : fabric.runs.rewrittenTo(dst)) {
-      hazard.destinations.add(rewritten);
-      versions[rewritten]++;
+    for (int each : Iterables.concat(List.of(dst), fabric.runs.rewrittenTo(dst))) {
+      hazard.destinations.add(each);
+      versions[each]++;
+      if (hazard.entry.dst() == null) {
+        hazard.destinationsAt.computeIfAbsent(at, _ -> new RoaringBitmap()).add(each);
+      }
     }
     return hazard;
   }
@@ -234,13 +280,19 @@ public final class Hazards {
     }
   }
 
-  private boolean isRerouted(Hazard hazard, SwitchTables at, long time) {
-    boolean isOver =
-        hazard.heard() < time
-            && hazard.destinations.stream()
-                .mapToObj(dst -> fabric.way(at, dst))
-                .flatMap(way -> way.endings.stream())
-                .noneMatch(ending -> ending.drop().outcome() == Outcome.DEAD_NEXT_HOP);
+  /** The destinations that are rerouted within a transient's time were never in danger. */
+  private boolean isRerouted(Hazard hazard, SwitchTables at, Rewiring now, long time) {
+    SwitchChange by =
+        hazard.spots().stream().filter(it -> it.at.equals(at)).findFirst().orElseThrow().by();
+    RoaringBitmap own = requireNonNull(hazard.destinationsAt.get(at));
+    IntPredicate isSafe = dst -> hazard.heard() < time && !now.mayLose(by, dst);
+    if (time - by.time() < Durations.TRANSIENT) {
+      for (int dst : own.stream().filter(isSafe).toArray()) {
+        own.remove(dst);
+        versions[dst]++;
+      }
+    }
+    boolean isOver = own.stream().allMatch(isSafe);
     if (isOver) {
       lift(hazard, at, time);
     }

@@ -195,6 +195,22 @@ class IncidentClassesTest {
   }
 
   @Test
+  void butOnlyOnceItHasOutlastedATransient() {
+    wallEachSource();
+    RecordId wall = app.put(30, WALL);
+    through(35);
+    Diagnoser kept = indexed();
+    RecordId cut = fabric.at(45).addLine(77);
+    fabric.derive("tor-30", TinyFabric.portDown("agg-0-0"), cut);
+    assertThat(listAt(kept, 47).incidents())
+        .extracting(row -> ids(row.causes()))
+        .doesNotContain(Set.of(wall, cut));
+    assertThat(listAt(kept, 51).incidents())
+        .extracting(row -> ids(row.causes()))
+        .contains(Set.of(wall, cut));
+  }
+
+  @Test
   void soIsALineThatAltersNoTableSinceItsEntryIsThereAlready() {
     wallEachSource();
     RecordId wall = app.put(30, WALL);

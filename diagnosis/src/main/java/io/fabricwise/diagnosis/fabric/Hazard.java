@@ -91,6 +91,11 @@ public final class Hazard {
     return Collections.unmodifiableList(spots);
   }
 
+  /** Whether it is a change of members, links or ports, which routing may yet steer round. */
+  public boolean isOfWiring() {
+    return entry.dst() == null;
+  }
+
   /** When its first change was made. */
   public long from() {
     return spots.getFirst().by.time();

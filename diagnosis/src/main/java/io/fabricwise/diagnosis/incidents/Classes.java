@@ -100,8 +100,8 @@ final class Classes {
 
     final Ration ration;
 
-    /** How often an origin could not be read that may be readable later. */
-    int unread;
+    /** How often it has met what may soon be otherwise: an unread origin, or a new failure. */
+    int unsettled;
 
     Finder(History history, long until, Ration ration, BooleanSupplier timeIsUp) {
       this.ration = ration;
@@ -138,6 +138,10 @@ final class Classes {
         if (!mayMatter(hazard, stay, arrived)) {
           continue;
         }
+        if (mayProveTransient(hazard, arrived)) {
+          unsettled++;
+          continue;
+        }
         Sorted own = sort(hazard);
         isSure &= own.taken == hazard.spots().size();
         pairs.andNot(hazard.pairsAt(own.unknown));
@@ -161,6 +165,13 @@ final class Classes {
       return hazard.from() <= Math.min(until, stay.lastLeft())
           && hazard.to() >= Math.min(until, stay.firstLeft() - Wave.LENGTH)
           && !(passed && hazard.to() <= until);
+    }
+
+    private boolean mayProveTransient(Hazard hazard, long arrived) {
+      return hazard.isOfWiring()
+          && hazard.from() > arrived
+          && hazard.to() == Hazard.OPEN
+          && sweep.time() - hazard.from() < Durations.TRANSIENT;
     }
 
     private Optional<Object> originOf(Suspect suspect) {
@@ -208,7 +219,7 @@ final class Classes {
       return switch (link) {
         case Ancestry.Link.To(StateRecord origin) -> Optional.of(ChangeOrigins.nameOf(origin));
         case Ancestry.Link.Broken(Missing missing) -> {
-          unread += Judged.PASSING.contains(missing.reason()) ? 1 : 0;
+          unsettled += Judged.PASSING.contains(missing.reason()) ? 1 : 0;
           yield Optional.empty();
         }
       };

@@ -2,7 +2,7 @@
 """The fabric of scenarios/oncall.yaml, with 0.5% of its changes and packets, and three faults that stay. It needs 20 GiB.
 
 Once `why` names all three, `incidents` must list them within 10 s.
-The list may be incomplete, since a wide incident is judged from samples. With --control, the fabric has 16 racks.
+The node has yet to fill its index by then, so the list reads the store. With --control, the fabric has 16 racks.
 """
 
 from lists_lib import *

@@ -4,8 +4,8 @@
 
 **Cause.** That of [W6648](W6648-bad-cable-in-a-long-window.md).
 
-**Fix.** The same, for up to 512 rack prefixes.
+**Fix.** The same, at first for up to 512 rack prefixes only, since summing a million pairs every 5 s would hold up every page. Now [a checksum from each switch](../decisions/lists-by-classes.md#silent-loss) shows which spans need summing, at any size.
 
-**What is left.** A larger fabric's list still goes by the switches' own counts. Summing a million active pairs every 5 s would hold up every page, and calling each such list incomplete would make the word useless. Sums by bucket that the recorders keep as counts arrive would end it.
+**Cost.** One more read of each switch's counts every 5 s, on a node that is polled. While a node of an earlier release serves such reads, every pair is summed.
 
-**Test.** `WideIncidentsTest.lossThatNoSwitchCountsIsListed`, and `norIsItLeftOutWithOver512Prefixes`, which is expected to fail.
+**Test.** `WideIncidentsTest.lossThatNoSwitchCountsIsListed`, `norIsItLeftOutWithOver512Prefixes` and `noPairIsSummedWhileTheSwitchesBalancesAddUp`.

@@ -38,4 +38,4 @@ Each is one run of the script of C6203, on a machine with five times as many bus
 
 Findings still age, as a backstop for what no input shows: a failure that outlasts a transient, or an idle pair that begins to use only its open ports.
 
-`Sampling` remains, and an incident of over 256 pairs still makes the list incomplete. Exact classes need more than the sweep knows. Two sources with equal entries have different causes if different lines put them there, and so do two destinations. So a class would have to hold each entry's origin, and the entries that an undo would uncover. Calling a coarser class exact would turn an honest `too_large` into a wrong answer.
+`Sampling` remains, and an incident of over 256 pairs still makes the list incomplete. Exact classes need more than the sweep knows. Two sources with equal entries have different causes if different lines put them there, and so do two destinations. So a class would have to hold each entry's origin, and the entries that an undo would uncover. Calling a coarser class exact would turn an honest `too_large` into a wrong answer. [lists-by-classes.md](lists-by-classes.md) has the classes that came later.

@@ -272,3 +272,7 @@ In those three seconds questions ran on 7.4 cores and waited for 14 more, while 
 ## Questions first: one change by itself
 
 The question, written before the runs: what do wider admission and the threads' priorities (d2eca2e3) gain in the storm at the kill, on the same machines as e7ffd55b? Only recorders with cores of their own show what a priority does.
+
+## Two starved survivors
+
+The question, written before the runs: acknowledgements took 12 s in two runs with the new admission, and in neither run without it. Was that the hosts' doing, or does the new code record worse on a starved node? Both versions get the same starvation on the same machines.

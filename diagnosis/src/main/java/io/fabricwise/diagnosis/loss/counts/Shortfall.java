@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.fabricwise.diagnosis.loss.tables.Leak;
 import io.fabricwise.diagnosis.loss.tables.PairPaths;
+import io.fabricwise.diagnosis.loss.tables.PathHistory;
 import io.fabricwise.diagnosis.read.Durations;
 import io.fabricwise.model.packet.Counts;
 import java.util.HashMap;
@@ -28,6 +29,10 @@ final class Shortfall {
 
   private final long since;
   private final long until;
+
+  /** The tables may have lost any packet before this. */
+  private final long undatedUntil;
+
   private final Map<Interval, Long> usual;
   private final Map<Interval, Long> inSwitches = new HashMap<>();
 
@@ -44,6 +49,7 @@ final class Shortfall {
       }
       edges.add(leak.to());
     }
+    undatedUntil = paths.paths().stream().mapToLong(PathHistory::undatedUntil).reduce(0, Math::max);
     usual = counts.areProbes() ? UsualProbeLoss.bounds(counts, since, until) : Map.of();
     counts.overlapping(since, until).reversed().stream()
         .filter(each -> !counts.areProbes() && !isClean(each) && !isSteady(each))
@@ -54,6 +60,7 @@ final class Shortfall {
   /** Whether it shows either loss or the absence of loss, and not what a change may have done. */
   boolean isTelling(Interval interval) {
     return interval.sent > 0
+        && interval.from >= undatedUntil
         && (isClean(interval) || isSteady(interval) || isSignificant(List.of(interval)));
   }
 

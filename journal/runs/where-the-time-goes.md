@@ -273,6 +273,22 @@ In those three seconds questions ran on 7.4 cores and waited for 14 more, while 
 
 The question, written before the runs: what do wider admission and the threads' priorities (d2eca2e3) gain in the storm at the kill, on the same machines as e7ffd55b? Only recorders with cores of their own show what a priority does.
 
+One run each, in this order, with seed 840011 and the profiler on. 36eb570b adds the first changes to the tracer, the index and the feed.
+
+| | d2eca2e3 | e7ffd55b | 36eb570b |
+|---|--:|--:|--:|
+| A steady question: typical; slowest 1%, ms | 21; 143 | 25; 150 | 24; 135 |
+| The storm at the kill: all answered after | 2.17 s | 3.33 s | 2.26 s |
+| The storm at the pause | 3.09 s | 2.15 s | 4.94 s |
+| The whole run: wait p50; p99, ms | 31; 3,937 | 29; 703 | 32; 1,360 |
+| Incomplete, for lagging devices | 875 | 0 | 884 |
+| Acknowledgement p99, ms | 6,230 | 197 | 3,279 |
+| The killed node: caught up | 31 s | 19 s | 56 s |
+| The most that a recorder's host took of its 8 cores | 3 to 5, of two survivors, for 16 s | 1.4 on average while one was dead | 3 to 5, of one, for 30 s |
+
+**The storm at the kill gained a second, and the rest compares badly.** In both new runs the hosts took half of a survivor's cores while a third copy was away, and acknowledgements then rose to 12 s. The simulator was 4 s late in the first two.
+At 36eb570b the returned node took its first questions in the storm at the pause, cold, at 180 to 320 ms of CPU each.
+
 ## Two starved survivors
 
 The question, written before the runs: acknowledgements took 12 s in two runs with the new admission, and in neither run without it. Was that the hosts' doing, or does the new code record worse on a starved node? Both versions get the same starvation on the same machines.

@@ -221,16 +221,20 @@ public final class Hazards {
       return !was.by().entry().tuple().relation().equals(Relations.ACL);
     } else if (Arrays.stream(after.next).allMatch(before::sendsTo)) {
       return false;
-    } else if (before.next.length == 0) {
-      // A route that returns is a repair. Where a new pin leads may not show until then.
-      Tuple by = was.by().entry().tuple();
-      return was.by().adds()
-          && by.relation().equals(Relations.ROUTE)
-          && !String.valueOf(by.find("table")).equals("main");
+    } else if (before.next.length == 0 && addsAPin(was.by())) {
+      // Where it leads may not show until the routes beyond it have returned.
+      return true;
     }
     Set<Drop> drops = dropsFrom(IntStream.of(at.number), dst);
     before.endings.forEach(ending -> drops.remove(ending.drop()));
     return !drops.isEmpty() && !dropsFrom(Arrays.stream(before.next), dst).containsAll(drops);
+  }
+
+  private static boolean addsAPin(SwitchChange change) {
+    Tuple entry = change.entry().tuple();
+    return change.adds()
+        && entry.relation().equals(Relations.ROUTE)
+        && !String.valueOf(entry.find("table")).equals("main");
   }
 
   private Set<Drop> dropsFrom(IntStream switches, int dst) {

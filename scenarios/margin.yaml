@@ -5,7 +5,7 @@
 name: margin
 purpose: >-
   Twenty minutes of the on-call load, with a storm in each of these in turn: sweeps, a drain, its return, a slow recorder
-  and a kill. One question in twenty reaches three hours back, further than the forwarding index does.
+  and a kill. One question in twenty reaches three hours back.
 seed: 7804
 duration_s: 1200
 history_s: 10800

@@ -29,12 +29,16 @@ def main():
     load.until(SLOW)
     turns = slow_down(cluster.running["e"], 0.25, 0.1, END - SLOW)
     load.until(DRAIN)
+    before = cluster.nodes()["e"]["shards"]
     if not CONTROL:
         cluster.fw("node", "drain", "e", "--no-wait")
     turns[:] = 0.4, 0.08
     load.until(END - 3)
-    moves = f"{cluster.nodes().get('e', {}).get('shards')} shards left on e, {len(handovers(cluster))} in a handover"
+    left = cluster.nodes().get("e", {}).get("shards", 0)
+    moves = f"{left} shards left on e, {len(handovers(cluster))} in a handover"
     faults = judge_load(cluster, load, watch, SLOW - 2, DRAIN)
+    if not CONTROL and left >= before:
+        faults.append("the drain moved no shard")
     return bool(faults), (
         "; ".join(faults) or "every question was answered, and no acknowledged record is missing"
     ) + f" ({moves})"

@@ -15,9 +15,9 @@
 **Cause.** Only the latest loss said what it lacked. The list of the others, and the look back for a beginning, returned a value and dropped their lacks.
 
 **Fix.** Both now return them, and an answer waits for those that are on their way. `Outages.lacksToList` says what could divide, date or excuse some outages, for the way there and the way back alike.
-The last seed was the law's mistake: it excused silent loss beside an open fault, but not the `missing` entry that says so.
+**The last seed is still open.** The law was first widened to excuse it. A second reader found that eased, since `complete` can then be taken back, so the law is as it was and the seed is expected to fail.
 
-Of 500 unused seeds from 83510000, 5,156 early answers were complete, and none differed. Of 300 more, 3 of 3,060 did, all by [W8353](W8353-transient-before-a-shortened-window.md).
+Of 500 unused seeds from 83510000, 5,156 early answers were complete, and none differed under the widened law. Of 300 more, 3 of 3,060 did, all by [W8353](W8353-transient-before-a-shortened-window.md).
 
 **Not taken.** Waiting for every count that was read. That would also hold up an open fault that has nothing else to list.
 

@@ -4,6 +4,6 @@
 
 **Cause,** by reading. Where a switch sent packets nowhere, `Hazards.isWorse` takes a new main route for a repair, wherever it leads.
 
-**Fix.** None yet. It should be a hazard if the way from there comes to a kind of drop that the switch did not have.
+**Fix.** That case is deleted. Such a route is judged like any other: it is a hazard if the way from there comes to a kind of drop that the switch did not have. The finder's script then gave 705 and 30 pairs, as `why` does.
 
-**Test.** Its script in checks/known-bugs, which is expected to fail.
+**Test.** `IncidentClassesTest.soIsAMainRouteThatLoopsFromTheSwitchThatDropped`.

@@ -194,6 +194,31 @@ class IncidentClassesTest {
         .containsExactly(RACKS - 1L + (fails ? 7 : 0));
   }
 
+  /** W8501. */
+  @Test
+  void soIsAMainRouteThatLoopsFromTheSwitchThatDropped() {
+    RecordId cut = fabric.at(30).addLine(77);
+    for (int rack = 8; rack < 16; rack++) {
+      for (int plane = 0; plane < 2; plane++) {
+        fabric.derive("agg-" + rack % 2 + "-" + plane, TinyFabric.portDown("tor-" + rack), cut);
+      }
+    }
+    RecordId loop = fabric.at(45).addLine(78);
+    for (String agg : List.of("agg-0-0", "agg-0-1")) {
+      fabric.derive(agg, TinyFabric.route("main", rack(10), "next", "tor-20"), loop);
+    }
+    IncidentList list = listAt(new Diagnoser(), 60);
+    // Its own packets end at its own switch, and never come to the loop.
+    Answer answer =
+        new Diagnoser().why(fabric.history, Question.of("12", "10").during(list.window()));
+    assertThat(ids(answer.causes())).containsExactlyInAnyOrder(cut, loop);
+    assertThat(list.missing()).isEmpty();
+    assertThat(list.incidents())
+        .filteredOn(row -> ids(row.causes()).equals(Set.of(cut, loop)))
+        .extracting(Incident::pairs)
+        .containsExactly(RACKS - 1L);
+  }
+
   @Test
   void butOnlyOnceItHasOutlastedATransient() {
     wallEachSource();

@@ -136,9 +136,16 @@ class LawsTest {
   @Test
   void norDoesItToTheEarlierLossesOrTheBeginningsOfTheseSeeds() {
     assertThat(
-            LongStream.of(75_600_064, 75_600_257, 75_700_373, 75_800_282, 76_000_098, 76_000_244)
+            LongStream.of(75_600_064, 75_600_257, 75_700_373, 76_000_098, 76_000_244)
                 .mapToObj(Trial::new)
                 .flatMap(trial -> breaches(trial, LawsTest::withLateData, new AtomicInteger())))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "W7402", withExceptions = AssertionError.class)
+  void norDoLateCountsBesideAnOpenFaultTakeItsCompletenessBack() {
+    assertThat(breaches(new Trial(75_800_282), LawsTest::withLateData, new AtomicInteger()))
         .isEmpty();
   }
 

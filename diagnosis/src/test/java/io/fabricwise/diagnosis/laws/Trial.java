@@ -8,11 +8,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fabricwise.diagnosis.Diagnoser;
 import io.fabricwise.model.answer.Answer;
-import io.fabricwise.model.answer.Missing;
 import io.fabricwise.model.answer.Question;
 import io.fabricwise.model.codec.Json;
 import io.fabricwise.model.history.MemoryHistory;
-import io.fabricwise.model.history.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,22 +85,9 @@ final class Trial {
         && early.loss().ended() == null
         && early.verdict().namesCauses()) {
       Stream.of(one, other).forEach(Trial::leaveOutWhatIsCounted);
-      if (lacksOnlyTheCauseOfSilentLoss(whole)) {
-        Stream.of(one, other)
-            .forEach(it -> ((ObjectNode) it).remove(List.of("complete", "missing")));
-      }
     }
     leaveOutTheUnknown(one, other);
     return difference("", one, other);
-  }
-
-  /** Silent loss that is newer than the fault beside it makes an answer say so. */
-  private static boolean lacksOnlyTheCauseOfSilentLoss(Answer answer) {
-    return answer.context().unexplained() != null
-        && answer.missing().stream()
-            .map(Missing::reason)
-            .toList()
-            .equals(List.of(Reason.UNRECORDED));
   }
 
   private static void leaveOutWhatIsCounted(JsonNode field) {

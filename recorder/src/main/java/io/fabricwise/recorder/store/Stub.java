@@ -1,5 +1,7 @@
 package io.fabricwise.recorder.store;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import io.fabricwise.model.Expired;
 import io.fabricwise.model.Op;
@@ -39,6 +41,10 @@ public record Stub(
   private static final byte FIRST_BYTE = (byte) Op.EXPIRED.ordinal();
   private static final RecordId ANY_ID = new RecordId("stub", 1, 1);
 
+  /** A sweep writes one text into all of a stream's runs, and reads each of them back. */
+  private static final LoadingCache<String, Forgotten> PARSED =
+      Caffeine.newBuilder().maximumSize(64).executor(Runnable::run).build(Forgotten::parse);
+
   Stub(long time, long lastSeq, long hash, long floor, Forgotten forgotten, long replaces) {
     this(time, lastSeq, hash, floor, forgotten, replaces, 0);
   }
@@ -64,7 +70,7 @@ public record Stub(
         tuple.number("last_seq"),
         tuple.number("hash"),
         tuple.number("floor"),
-        tuple.find("forgot") == null ? Forgotten.UNLISTED : Forgotten.parse(tuple.text("forgot")),
+        tuple.find("forgot") == null ? Forgotten.UNLISTED : PARSED.get(tuple.text("forgot")),
         tuple.find("replaces") == null ? 0 : tuple.number("replaces"),
         Expired.precedes(record));
   }

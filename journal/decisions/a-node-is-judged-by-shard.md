@@ -43,7 +43,7 @@ With all the steps, and other work on questions, a drain at full size refused no
 
 ## What stands in the way
 
-- **Taking that node back collapsed the cluster** in the same run: [C8208](../bugs/C8208-a-drained-nodes-return-collapses-the-cluster.md).
+- **The other four then ran out of cores,** and the cluster collapsed although the node was taken back: [C8208](../bugs/C8208-a-drained-nodes-return-collapses-the-cluster.md).
 - **A copy of state is checked and indexed again,** at about 2 µs a record. So a refill runs at 15 to 20 MB/s as stored, where 200 is wanted. [Shipping the indexes](catching-up-in-seconds.md#not-built) is still not built.
 - **A returned node cannot vote on a stream until it has all of it.** With a second node starved meanwhile, acknowledgements waited 12 s at full load. [C8207](../bugs/C8207-a-node-caught-up-at-its-slowest-peers-pace.md) shortens that time. Taking the newest records first would end it, but each hash rests on the one before.
 - **A restart serves after 5.6 s** at full load, where 5 is wanted. It listens after 4.7 s, so nearly all of that comes before the protocol. It still stands by until its packets are copied.

@@ -46,9 +46,23 @@ The protocol is the same. Agents of 7e1790c take the spacing as 30 ms at most. 1
 
 **Wrong guess:** that an agent sent 200 frames a second, and that spacing alone would leave a fifth. It sent 103, and spacing left 37%.
 
+## A thousand agents on eleven machines
+
+The question: does a quarter of oncall.yaml hold with 1,000 agents, and with a fifth of the frames? Each had its own connections, in six processes on six hosts, against five recorders. All machines had 8 cores. These are single runs.
+
+| | e7ffd55b, ended at 75 s | 36eb570b, on the same machines | 8beaa1d08, on quicker ones |
+|---|--:|--:|--:|
+| Frames a second, at 50 to 70 s | 94,330 | 16,770 | Not counted |
+| Recorders' cores, at 40 to 75 s | 13.5 | 10.6 | Not counted |
+| Acknowledgement p50, p99, ms | 34, 162, in the median second | 228, 1,345 | 223, 307 |
+| Wait p50, p99, ms | 31, 140, at 40 to 75 s | 25, 560 | 18, 107 |
+| Incomplete, of 21,655 | | 161, just after the kill | 0 |
+
+**The last run held,** through the kill and the pause. In the one before, a survivor's host took 4.5 of its cores at the kill. Agents on a thousand machines were not run again.
+
 ## What stands in the way
 
-**A quarter of the load with 1,000 agents has not been run here, so K6884 is open.** Two trials with 1,000 agents, five recorders and a kill shared six cores with other work, and both went badly:
+**Starved machines.** Two trials with 1,000 agents, five recorders and a kill shared six cores with other work, and both went badly:
 
 - In the first, before returns were spread, acknowledgements reached 6 s as the killed node returned, and 20,000 changes were still unacknowledged 30 s after the last.
 - In the second, which opened 50 agents at a time and not 20, connections were given up and reopened about 1,000 times a second from the start. Nothing was acknowledged in its last 75 s.

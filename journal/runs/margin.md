@@ -31,3 +31,35 @@ The host of recorder-3 took 2 to 3.7 of its cores throughout, so the slow record
 **Wrong guess:** that those requests were resting in the queue for costly questions. Most had made four reads.
 
 **The drain moved one shard of 154 in 190 s.** All were copied at once, at 1.8 cores of reading, and acknowledgements took up to 13 s.
+
+## At d98a5e2a4: it holds for fourteen minutes, and then collapses (C8400)
+
+The build lacked only a small later change to admission. Hosts took at most 0.5 cores. Of 120,008 questions, none was wrong, 24,819 were refused and 3,414 incomplete. No change was dropped, and 15% of the packets were shed.
+The checks of `durable`, `fresh`, `closed` and `no_silent_loss` passed. That of `deterministic` had no answer left to repeat.
+
+| Minutes | What goes on | Refused; incomplete | Wait p50 of each, ms | Wait p99 of each, ms |
+|---|---|--:|---|---|
+| 1 to 5 | A storm | 0; 0 | 19, 20, 22, 19, 20 | 118, 96, 155, 120, 127 |
+| 6 to 10 | Sweeps, and a storm | 0; 3 | 25, 22, 26, 29, 37 | 180, 142, 193, 347, 395 |
+| 11 to 14 | The drain too, and a storm | 0; 3 | 85, 61, 57, 85 | 1,157, 627, 719, 1,600 |
+| 15 | The return, and a storm | 885; 159 | 3,069 | Endless |
+| 16 | | 3,042; 1,160 | Endless | Endless |
+| 17, 18 | Half of one recorder's cores | 9,872; 1,361 | Endless | Endless |
+| 19, 20 | The kill | 11,020; 728 | Endless | Endless |
+
+| Seconds | A request's CPU, ms: short, default, long window | Recorders' cores: all; questions; peers' reads; sweeps; collector | Idle on a node that stays | Heap after collections, p50, GiB; full ones | Acknowledgement p99 in the median second, ms |
+|---|---|---|--:|--:|--:|
+| 160 to 300 | 13, 17, 18 | 15.7; 1.6; 0.2; under 0.3; 0.5 | 2.7 to 4.0 | 3.8; 0 | 74 |
+| 400 to 600 | 16, 28, 35 | 21.7; 2.8; 0.6; 4.5; 1.2 | 1.9 to 2.9 | 4.1; 0 | 103 |
+| 600 to 840 | 18, 39, 44 | 27.6; 4.3; 2.3; 3.2; 2.6 | 0.9 to 1.1 | 4.4; 0 | 599 |
+| 840 to 900 | 33, 59, 67 | 28.3; 5.8; 5.4; 0.5; 4.7 | 0.6 to 1.1 | 5.5; 2 | 2,263 |
+| 960 to 1,080 | 95, 127, 169 | 25.6; 4.5; 3.6; 0.4; 4.6 | 0.6 | 5.7; 13 | 14,950 |
+
+**Sweeps are no longer a cliff,** and a long window costs about what a default one does. The drain moved 139 of 154 shards in 230 s.
+
+**What stands in the way.** The machines were busy. With the drain nearly done, four nodes held everything and had one idle core each. Packets had begun to fall behind at 840 s, as the return began, and its storm came 18 s later.
+Then marks grew late, and a default question went from 3 rounds to 20 and more, which kept the cores full. The collector took a sixth of them. At the end 3.8 GB were live. Earlier in the drain the caches and the index had counted 1.6.
+Which of these came first was not separated. The slow recorder and the kill met a cluster that had already collapsed, so they were not measured. Three minutes after the load ended, the return was nearly done.
+
+- **C8401.** Four answers called spines `unreachable` while every node was up, at 520 to 824 s. Two of them came within 50 ms. The cause was not traced; sweeps were under way.
+- After the kill, two nodes logged `The map gives tor-165 to recorder-0, which lacks records of it that are here`, or the like, and kept 111 and 4 such shards. That was not traced either.

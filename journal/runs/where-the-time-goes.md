@@ -1,7 +1,7 @@
 # Where the main job's time goes
 
 The whole of `scenarios/oncall.yaml` did not hold in any run here before e7ffd55b; [half of it does](oncall-56ab181.md). The machines are busy computing; their disks were at most 70% busy. The slowest 1% of questions are those of the storms that meet a fault.
-The newest table is [at e7ffd55b](#e7ffd55b-full-size-on-five-recorders). No run failed a check of `durable`, `closed`, `fresh`, `no_silent_loss` or `deterministic`.
+The newest table is [at 8beaa1d08](#8beaa1d08-full-size-on-five-recorders). No run failed a check of `durable`, `closed`, `fresh`, `no_silent_loss` or `deterministic`.
 
 ## The questions, written before the runs
 
@@ -228,7 +228,7 @@ The slowest 1% were all in the storms at 80 and 118 s, behind other questions. I
 | One paused | 6,584, 10,843, 13,720, 13,720 | 1,393 | 18.5; 1.5; 3.1; 1.7 | 9.1 | 2.0 |
 | Resumed | 962, 2,361, 2,945, 3,110 | 561 | 21.5; 2.7; 3.8; 2.3 | 7.7 | 0.9 |
 
-## What stands in the way
+### What stood in the way at 21b97efb
 
 1. **One machine has no spare cores.** Recording takes 15 and the simulator 8 before any question. [Recording's cores by cause](../decisions/recording-by-cause.md) has no single large part.
 2. **The collector, once a node is down.** It goes from 1.4 cores to 3.5 with heaps of 6 GiB, and single pauses reached 2.5 s. What survives was not broken down.
@@ -292,3 +292,62 @@ At 36eb570b the returned node took its first questions in the storm at the pause
 ## Two starved survivors
 
 The question, written before the runs: acknowledgements took 12 s in two runs with the new admission, and in neither run without it. Was that the hosts' doing, or does the new code record worse on a starved node? Both versions get the same starvation on the same machines.
+
+Two survivors were kept to four of their eight cores from 115 to 195 s, with seed 840022. Each pair ran on the same machines, the new code first.
+
+| Machines | Code | Wait p50; p99, ms | Acknowledgement p99, ms | Incomplete | Caught up, s |
+|---|---|--:|--:|--:|--:|
+| A third survivor's host took 3.0 cores in the worst 20 s | About d98a5e2a4 | 35; 1,033 | 2,623 | 664 | 65 |
+| The same, and it took 1.0 | e7ffd55b | 37; 1,398 | 1,607 | 67 | 62 |
+| Quicker recorders, whose hosts took under 0.5 in the first run | d98a5e2a4 | 21; 211 | 178 | 0 | 22 |
+| The same | e7ffd55b | 23; 211 | 153 | 0 | 23 |
+
+**Under equal starvation the two record alike, and the old code stalls for seconds too.** The first pair was not equal, so it does not rule out that the new code is worse when three survivors are starved. In the second pair the simulator's steps were 5.0 and 3.1 s late.
+It also shows that on quick machines e7ffd55b already had a p99 under 250 ms. So the step from 612 ms to the figures below is partly, and may be mostly, the machines'.
+
+## 8beaa1d08: full size on five recorders
+
+The question: does the full load hold with a p99 under 250 ms, on recorders that really have their eight cores? Of 26 machines, four were given back after a short test of their cores, and two slow ones were later moved from recorders to the simulator. The flight recorder was on, and no profiler.
+
+| Commit | Seed | Not right | Wait: p50; p99; p99 with one down; worst, ms | Acknowledgement p50; p99, ms | Caught up, s | Simulator behind, s |
+|---|--:|--:|--:|--:|--:|--:|
+| d98a5e2a4 | 840033 | 0 of 21,863 | 20; 127; 133; 454 | 26; 103 | 25 | 0.5 |
+| 8beaa1d08, on five other recorders | 840044 | 0 of 21,383 | 21; 230; 361; 760 | 30; 225 | 36 | 0.3 |
+| 8beaa1d08, on those again | 840011 | 1,105 refused and 114 incomplete, of 21,801 | 22; endless | 55; 1,279 | 60 | 0.2 |
+
+**Two runs of three held, and one of them within 250 ms also with a node down (C8402).** In the third, the killed node was still catching up when another was paused at 203 s. Acknowledgements rose to 14 s, and questions were refused until the pause had ended. Its first three minutes had a p99 of at most 190 ms.
+Why catching up took 60 s is not known: the recorders' recordings of the last two runs were not kept. It took 19 to 25 s at e7ffd55b and d98a5e2a4 wherever hosts left the cores alone, but never on these five machines. So a host and the last changes to catching up are both suspect.
+
+The table is of the first, which was the best. Cores are of one recorder's 8, with its tunnel.
+
+| Phase | Seconds | Questions: 50%, 90%, 99%, last | Acknowledgements in the median second: 50%, 90%, 99% | Cores computing, in the kernel, idle on disk, idle | Sent; written, MB/s | Disk busy |
+|---|--:|---|---|---|---|--:|
+| Start and first load | 78 | | | 2.5, 1.0, 0.0, 4.4 | 67; 67 | 7% |
+| Warm-up | 40 | 24, 55, 162, 413 | 22, 37, 65 | 2.1, 1.1, 0.1, 4.5 | 67; 104 | 17% |
+| Steady | 101 | 19, 41, 105, 454 | 24, 36, 67 | 2.3, 1.2, 0.1, 4.1 | 82; 133 | 20% |
+| Storms | 12 | 31, 72, 156, 407 | 27, 50, 81 | 3.1, 1.2, 0.1, 3.3 | 83; 132 | 20% |
+| One dead | 40 | 19, 52, 138, 280 | 28, 49, 78 | 2.3, 1.3, 0.1, 4.0 | 50; 141 | 20% |
+| Returning | 25 | 18, 42, 100, 241 | 28, 48, 76 | 2.4, 1.3, 0.1, 3.9 | 79; 154 | 23% |
+| One paused | 12 | 24, 54, 109, 211 | 29, 58, 88 | 3.0, 1.2, 0.1, 3.5 | 54; 144 | 22% |
+| Resumed | 10 | 19, 48, 128, 231 | 24, 42, 79 | 2.6, 1.4, 0.2, 3.6 | 111; 129 | 27% |
+
+| | At e7ffd55b, on other machines | Now | Limit, counted as above |
+|---|--:|--:|--:|
+| Recorders' cores, steady | 14.9 | 13.7 | 2.3 |
+| A steady question: typical; slowest 1% | 29; 195 ms | 19; 105 ms | 5 ms, with round trips of 2 |
+| A question's CPU: steady; in storms | 17; 21 ms | 14; 17 ms | 1.1 ms |
+| The storms at 80, 118 and 202 s: all answered after | 2.1 s, 3.1 s, 2.6 s | 2.1 s, 2.1 s, 2.1 s | 2 s |
+| A steady acknowledgement: typical; slowest 1% | 38; 120 ms | 24; 67 ms | 10 ms |
+| The killed node: caught up | 25 s | 25 s | 20 s |
+
+**Why the last were last: more work, and no longer a queue.** The slowest 1% were queued for 3 ms. They took 74 ms of CPU, and 67 ms in five rounds to peers, of which the dearest read about 150 of the spines' routes.
+
+## What stands in the way
+
+1. **A question's own work.** It takes 14 ms of CPU, with no method over 2%, and the slowest 1% take five times that. The Musts are 10 ms at p50 and 50 at p99.
+2. **Recording's cores.** Of 13.7, the replication loops take 2.8, sealing 1.7, the compilers 1.5 and the feed 1.3. The Must is 7.
+3. **No slack with a copy away.** When survivors lose half of their cores on slow machines, acknowledgements take 3 to 12 s, and answers say that devices lag.
+4. **Sweeps and moves together** fill the cores and the heap. [The run of twenty minutes](margin.md) collapses there.
+5. **Catching up,** when it takes over 40 s, meets the scenario's next fault.
+
+No option of the JVM was tried in these runs. Hosts moved the p99 by several times between runs, which would have hidden any gain.

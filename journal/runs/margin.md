@@ -32,7 +32,7 @@ The host of recorder-3 took 2 to 3.7 of its cores throughout, so the slow record
 
 **The drain moved one shard of 154 in 190 s.** All were copied at once, at 1.8 cores of reading, and acknowledgements took up to 13 s.
 
-## At d98a5e2a4: it holds for fourteen minutes, and then collapses (C8400)
+## At d98a5e2a4: it holds for fourteen minutes, and then collapses (C8208)
 
 The build lacked only a small later change to admission. Hosts took at most 0.5 cores. Of 120,008 questions, none was wrong, 24,819 were refused and 3,414 incomplete. No change was dropped, and 15% of the packets were shed.
 The checks of `durable`, `fresh`, `closed` and `no_silent_loss` passed. That of `deterministic` had no answer left to repeat.

@@ -1,6 +1,6 @@
 # The speed work after e7ffd55
 
-The aim was margin: no sweep, gap, drain or old window should make questions fall off a cliff. **Most of those cliffs are gone. The main job itself is hardly faster, and it still collapses when a drain meets a sweep at the whole load.**
+The aim was margin: no sweep, gap, drain or old window should make questions fall off a cliff. **Most of those cliffs are gone. The main job itself is not measurably faster, and it still collapses when a drain meets a sweep at the whole load.**
 Source grew by about 5,800 lines.
 
 ## Aims and results
@@ -8,7 +8,7 @@ Source grew by about 5,800 lines.
 | Aim | Result |
 |---|---|
 | Nine scripts of cliffs pass | Eight do, each in one or two runs on its author's build: C6501 narrowly, and C6505 only on idle cores. C6502 still refuses 2,225 questions, for 2,405 |
-| Half the load holds three times, with a p99 under 100 ms | It holds. The p99 is 153 to 279 ms, which cannot be told from 7e1790c's. On a quicker machine it was 86 and 88 |
+| Half the load holds three times, with a p99 under 100 ms | It holds. The p99 is 153 to 279 ms, which cannot be told from 7e1790c's. On a quicker machine it was 86 and 88, and e7ffd55's 108 and 71 |
 | The whole load holds on five recorders, with a p99 under 250 ms | [Two runs of three](where-the-time-goes.md#8beaa1d08-full-size-on-five-recorders): 127 ms, 230 ms, and 1,105 refused. e7ffd55 had 211 ms on quick machines and 612 on others |
 | Twenty minutes of an operator's work refuse nothing | [Fourteen do](margin.md). Then 66% are refused ([C8208](../bugs/C8208-a-drained-nodes-return-collapses-the-cluster.md)), so the slow recorder and the kill were not measured |
 | A thousand agents send a fifth of the frames, and a quarter of the load holds | 18%. It held in one run of two, on six hosts. Neither separate processes nor 200 hosts were tried |
